@@ -16,7 +16,7 @@ the recent ones a conditional fence at a displacement or a handover. A migration
 fault can leave a conditional fence. That refuses a post-copy migration to its address until `unfence`.
 
 **Tests.** `unrecorded_targets.destination_is_reset_before_fence`, and the simulator's
-`a_target_that_was_reset_before_the_fence_gets_the_role_only_from_a_writer_that_disconnects`.
+`a_target_that_was_reset_before_the_fence_never_gets_the_role`.
 
 **Second fix.** That fence stayed conditional, so the destination still wrote after its successor's exit, or while the successor's node was stopped. The frontend now
 [tells a FIN from a reset](bug-role-skips-reset-destination.md), which removes both escapes, and the cost above for a client that exits. The tests are

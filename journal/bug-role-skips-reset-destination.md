@@ -10,4 +10,11 @@ no writer. A client with another ID writes, and the unfenced guest overwrites th
 **Fix.** A frontend remembers how the last TCP connection of a client with an ID ended (`closed_clients.rs`), and answers the controller's existing
 question with that. A target that was reset or timed out in the last 60 s is the last candidate for the role. One that sent a FIN has exited.
 
-**Tests.** `reset_destinations.role_follows_migration_to_reset_destination`.
+**Cost, open.** Nothing shows the exit of a destination without a connection. It gets the role if its source leaves within 60 s, and the guest's next start
+fences it: the expected failure `reset_destination_exits_before_guest_restarts`. The fix stays, because the old bug lost data.
+
+**Also open.** The list is in the controller's memory, so a takeover loses it: the expected failure `.takeover`. By reading, the role also stays behind if the migration
+lasts over 60 s after the reset, or a proxy turns the reset into a FIN.
+
+**Tests.** `reset_destinations.role_follows_migration_to_reset_destination`, `cancelled_migration_leaves_no_record`, and the simulator's
+`the_role_passes_to_a_disconnected_target_after_a_reset_and_not_after_a_fin`.

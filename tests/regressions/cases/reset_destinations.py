@@ -62,14 +62,17 @@ def cancel_migration(cluster, source, node):
     source.execute_command("migrate-set-parameters", **{"max-bandwidth": 1 << 27})
 
 
-@register_case("reset", "control")
+@register_case("reset", "takeover", "control")
 def role_follows_migration_to_reset_destination(variant):
-    """The reset is the only fault."""
+    """With `takeover`, the controller's node restarts after the reset."""
     cluster = start_cluster()
     source = start_source(cluster)
     guest = start_guest(cluster, "node2", "tcp", *INCOMING)
-    if variant == "reset":
+    if variant != "control":
         reset_connections(2)
+    if variant == "takeover":
+        cluster.restart_nodes("node4")
+        source.complete_io("aio_write -P 1 1M 4k")
     run_migration(source, guest)
     source.quit_process()
     time.sleep(1)
@@ -169,3 +172,45 @@ def migration_is_retried_after_guest_crash(variant):
     destination = start_guest(cluster, "node2", "tcp", *INCOMING)
     run_migration(guest, destination)
     check_write_succeeds(cluster, destination)
+
+
+@register_case("shutdown", "restart", "migration")
+def cancelled_migration_leaves_no_record(variant):
+    """No node or network fails."""
+    cluster = start_cluster()
+    guest = start_writer(cluster, "node1", 1)
+    cancel_migration(cluster, guest, "node2")
+    time.sleep(1)
+    if variant == "migration":
+        source, guest = guest, start_guest(cluster, "node3", "tcp", *INCOMING)
+        run_migration(source, guest)
+        check_write_succeeds(cluster, guest)
+        source.quit_process()
+    guest.quit_process()
+    if variant == "restart":
+        start_writer(cluster, "node1", 2).quit_process()
+
+    def list_recorded_clients():
+        volume = cluster.show_volume()
+        return volume["writing_clients"] + volume["fenced_clients"]
+
+    require_condition(
+        lambda: set(list_recorded_clients()) <= {"vm@127.88.0.2"},
+        30,
+        "the guests' departures",
+    )
+    clients = list_recorded_clients()
+    check_promise(not clients, f"expected no writer and no fence: {clients=}")
+
+
+@register_case()
+def reset_destination_exits_before_guest_restarts():
+    """No node sees the exit of a destination that has no connection."""
+    cluster = start_cluster()
+    source = start_source(cluster)
+    aborted = start_guest(cluster, "node2", "tcp", *INCOMING)
+    reset_connections(2)
+    aborted.kill_process()
+    source.quit_process()
+    guest = start_writer(cluster, "node1", 2)
+    check_write_succeeds(cluster, migrate_guest(cluster, guest, "node2", "tcp"))

@@ -472,8 +472,8 @@ fn a_source_that_disconnects_in_a_partition_fences_a_target_whose_connection_was
 }
 
 #[test]
-fn a_target_that_was_reset_before_the_fence_gets_the_role_only_from_a_writer_that_disconnects() {
-    for is_successors_target in [false, true] {
+fn a_target_that_was_reset_before_the_fence_never_gets_the_role() {
+    for has_successor_left in [false, true] {
         run_scenario_with(build_options(), |cluster| {
             let source = start_writer(cluster, D, build_tcp_guest(1, D));
             cluster.run_for(TIMEOUT);
@@ -482,12 +482,11 @@ fn a_target_that_was_reset_before_the_fence_gets_the_role_only_from_a_writer_tha
             let successor = start_writer(cluster, A, build_tcp_guest(1, A));
             cluster.disconnect_client(source);
             cluster.run_for(TIMEOUT);
-            if is_successors_target {
-                cluster.read(target, Z);
+            if has_successor_left {
                 cluster.disconnect_client(successor);
-                assert!(write_with_resends(cluster, target, X).1 < PROMPT);
-            } else {
-                check_write_is_refused(cluster, target);
+            }
+            check_write_is_refused(cluster, target);
+            if !has_successor_left {
                 cluster.write(successor, X);
             }
         });
@@ -496,14 +495,18 @@ fn a_target_that_was_reset_before_the_fence_gets_the_role_only_from_a_writer_tha
 
 #[test]
 fn an_aborted_migration_leaves_no_fence_at_the_next_migration_or_at_a_later_fault() {
-    for is_fault in [false, true] {
+    for (is_fault, is_reset) in [(false, false), (true, false), (true, true)] {
         run_scenario_with(build_options(), |cluster| {
             let source = start_writer(cluster, D, build_tcp_guest(1, D));
             cluster.run_for(TIMEOUT);
-            let aborted = connect_and_reset_target(cluster);
-            cluster.remove_client(aborted);
-            if is_fault {
+            if is_reset {
+                let aborted = connect_and_reset_target(cluster);
+                cluster.remove_client(aborted);
                 cluster.run_for(from_millis(61_000));
+            } else {
+                connect_and_remove_target(cluster);
+            }
+            if is_fault {
                 isolate_node(cluster, D);
             }
             start_writer(cluster, A, build_tcp_guest(1, A));
@@ -536,4 +539,34 @@ fn other_readers_neither_prevent_nor_replace_the_record_of_a_target() {
         check_write_is_refused(cluster, target);
         cluster.write(successor, X);
     });
+}
+
+#[test]
+fn the_role_passes_to_a_disconnected_target_after_a_reset_and_not_after_a_fin() {
+    for is_reset in [false, true] {
+        run_scenario_with(build_options(), |cluster| {
+            let source = start_writer(cluster, D, build_tcp_guest(1, D));
+            cluster.run_for(TIMEOUT);
+            let expected_writers = if is_reset {
+                let target = connect_and_reset_target(cluster);
+                vec![cluster.get_client_id(target)]
+            } else {
+                connect_and_remove_target(cluster);
+                Vec::new()
+            };
+            cluster.disconnect_client(source);
+            cluster.run_for(TIMEOUT);
+            assert_eq!(cluster.get_config(VOLUME).list_writing_clients(), expected_writers);
+            assert_eq!(cluster.get_config(VOLUME).fenced_clients, []);
+        });
+    }
+}
+
+/// A TCP client on B reads, and exits with a FIN, as after a cancelled migration.
+fn connect_and_remove_target(cluster: &mut Cluster) {
+    let target = connect_as(cluster, B, build_tcp_guest(1, B));
+    cluster.read(target, Z);
+    cluster.run_for(from_millis(1000));
+    cluster.remove_client(target);
+    cluster.run_for(from_millis(1000));
 }

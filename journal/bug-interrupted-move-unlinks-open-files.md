@@ -17,4 +17,8 @@ With an unlinked file, status reports `disk_unavailable`, and the disk does not 
 **Limits.** For an unlinked checkpoint, or a data file of the mapped layout, there is only the report: their writes still succeed.
 Neither check covers a file that is not open, or is moved within its file system.
 
+**Open.** A later test found [a remaining loss](bug-checkpoint-drops-writes-to-unlinked-files.md), and three regressions: [needless doubt](bug-interrupted-move-needs-recover.md),
+[a stall of other volumes](bug-unlinked-file-stalls-other-volumes.md) and [a wrong status](bug-unlinked-file-misleads-status.md).
+f45c41b stays, because the old bug lost writes while status and `ok-to-stop` reported no problem.
+
 **Cost.** One `fstat` for each sync, each opening and every 0.1 s, and one for each open file in a scan. Reads and writes have none.

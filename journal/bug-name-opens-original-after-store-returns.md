@@ -12,6 +12,7 @@ the plain name opens A with old data, and status calls C a leftover. 3 of 3 runs
 
 **Cost,** from reading the code. The count does not prove descent. If a volume is recovered three times and deleted, and the leftover of its
 second recovery is kept, that leftover blocks a new volume of the name until it is deleted. Status prints the command.
+So does [a replica that missed an ordinary deletion](bug-missed-deletion-blocks-reused-name.md), which is open.
 The protection still needs a running replica of C. Without one, the hosts would have to report their cached successors to the reconciler.
 
 **Tests.** `recovery_branches.store_returns_beside_original_volume.2`. In `qvol-catalog`, `one_replica_of_the_last_recovery_protects_the_name_from_each_earlier_one`

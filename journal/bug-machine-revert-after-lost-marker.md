@@ -10,7 +10,7 @@ witnesses are down. A read through node3 returns the overwritten block. 3 of 3 r
 **Partial fix.** The start that finds no marker also publishes position 0 of the previous boot, under the former id. The source of a copy
 always has that position. The recovered position would show more reverts, but an original that loses power may recover less than its live copy.
 
-**Cost.** The previous boot may have [served nothing](bug-unserved-boot-disqualifies-original.md), as with a marker.
+**Cost.** The previous boot may have [served nothing](bug-unserved-boot-disqualifies-original.md), as with a marker. That is [open](bug-start-without-markers-disqualifies-original.md).
 
 **Open.** The position is not stored, so a peer that first sees the host after another restart gets no evidence. Storing it changes the node record.
 From reading the code, a snapshot that was taken during the previous boot also stays undetected.

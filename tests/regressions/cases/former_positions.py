@@ -9,11 +9,12 @@ from harness.processes import read_log, run_command
 from harness.verdicts import check_promise, register_case
 
 
-@register_case("copied_once", "copied_twice")
+@register_case("copied_once", "copied_twice", "markers_removed")
 def original_starts_after_abandoned_move(variant):
     """A firewall isolates the new machine's first start, and the move is later abandoned.
 
     In `copied_twice`, the operator first copies the data directory again, and opens the firewall.
+    In `markers_removed`, the operator removes the new machine's markers instead of copying again.
     """
     cluster = Deployment(3)
     cluster.create_volume(size="16MiB")
@@ -36,6 +37,12 @@ def original_starts_after_abandoned_move(variant):
     if variant == "copied_twice":
         shutil.rmtree(directory / "data")
         run_command("cp", "-a", old.data_directory, directory)
+    if variant == "markers_removed":
+        paths = list(cluster.nodes["new"].state_directory.rglob("*.marker"))
+        assert paths, "the new machine's state_directory has no marker"
+        for path in paths:
+            path.unlink()
+    if variant != "copied_once":
         cluster.start_nodes("new")
         time.sleep(4)
         cluster.stop_nodes("new")

@@ -92,3 +92,12 @@ Still too loose: any rival excuses EPERM in the simulator, and any planned full 
 | D8 | `storm.py` and `herd.py` | The first is the [shortage of CPU](bug-fleet-collapses-when-short-of-cpu.md). The second is not traced |
 | D9 | `recreate_volume` hangs | Its NBD calls have no timeout, so a blocked volume hangs the audit where it should fail it. Not changed |
 | | `space.wal_pinned_by_failing_replica` found no damaged replica | Its writes ended within 0.5 s of the first failed write-back, and the damage follows after 1.5 s. They now start after that failure on both hosts |
+
+## Scenarios that changed when a frontend began to tell a FIN from a reset
+
+An independent model-run review judged both.
+
+| Scenario | Verdict |
+|---|---|
+| `a_target_that_was_reset_before_the_fence_never_gets_the_role` | Stricter. Its earlier form required the fence escape |
+| `an_aborted_migration_leaves_no_fence_at_the_next_migration_or_at_a_later_fault` | Eased: it dropped a reset that the next migration follows at once, which [now leaves a fence](bug-role-skips-reset-destination.md). That check is the expected failure `reset_retries.migration_follows_exit_of_destination.reset` |

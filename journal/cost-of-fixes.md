@@ -2,14 +2,14 @@
 
 Each bug's file has its own cost. This is the sum on the data path, by the method of [performance.md](../docs/performance.md#version-020), as the change of the median.
 
-| Load | b1f20a5, three runs each | 07c081f, five runs each | 129703d, five runs each |
-|---|---|---|---|
-| 1 MiB writes | +6% | +6% | +6% |
-| 4 KiB writes | 0% | -1% | +6% |
-| 4 KiB reads | -7% | +1% | 0% |
-| 4 KiB writes, depth 1 | -11% | +2% | -15% |
+| Load | b1f20a5, three runs each | 07c081f, five runs each | 129703d, five runs each | 1d97878, five runs each |
+|---|---|---|---|---|
+| 1 MiB writes | +6% | +6% | +6% | +1% |
+| 4 KiB writes | 0% | -1% | +6% | +5% |
+| 4 KiB reads | -7% | +1% | 0% | -18% |
+| 4 KiB writes, depth 1 | -11% | +2% | -15% | -11% |
 
-Every pair of ranges overlaps, but those of 129703d at depth 1 barely do, so that loss may be real. Its cause was not traced. The slowest runs of 07c081f were 12 to 14% below those of 63c5d30 for 4 KiB reads and writes.
+Every pair of ranges overlaps, but those of 129703d at depth 1 barely do, so that loss may be real. Its cause was not traced, nor was that of 1d97878's reads, four of whose five runs were below 63c5d30's slowest. The slowest runs of 07c081f were 12 to 14% below those of 63c5d30 for 4 KiB reads and writes.
 The columns come from different machines, and the first command line was not kept, so only the changes are comparable.
 
 Outside those loads, an independent model-run test measured two costs on an earlier build of 0.2.0. Eight TCP connections that overwrite the same four blocks fell from

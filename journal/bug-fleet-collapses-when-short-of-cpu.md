@@ -130,6 +130,9 @@ The unchanged script, alternating on one VM. 0.2.0 is 5c4c289 with the later com
 Three more alternating runs, of 889b0ce, passed too. The maxima to writable were 7.0, 6.8 and 9.9 s, against 8.8, 9.1 and 8.6 s of dd0c486. Starting every node took 20 to 21 s
 against 1.5 to 1.7 s, and all was healthy 5.7, 3.1 and 7.3 s later, against 8.8, 13.4 and 11.5 s. Moving 300 replicas took 7.8 s against 1.5 to 1.8 s.
 
+Three of e5dd755 passed with 6.5, 7.1 and 6.6 s, against 9.2, 8.4 and 8.1 s. Starting every node took 19 to 21 s against under 2 s, and all was healthy
+4.5, 2.3 and 6.0 s later, against 12.6, 7.8 and 7.8 s.
+
 The times to writable still flatter 0.2.0, whose nodes start over 20 s. It still needs more CPU than 0.1.0.
 
 `overload.restart_storm_on_two_cores` stays an expected failure. On two cores shared with other work, the fixed code took 7.3 and 8.0 s. A build that read `/proc/net/tcp` at each start took

@@ -101,3 +101,8 @@ An independent model-run review judged both.
 |---|---|
 | `a_target_that_was_reset_before_the_fence_never_gets_the_role` | Stricter. Its earlier form required the fence escape |
 | `an_aborted_migration_leaves_no_fence_at_the_next_migration_or_at_a_later_fault` | Eased: it dropped a reset that the next migration follows at once, which [now leaves a fence](bug-role-skips-reset-destination.md). That check is the expected failure `reset_retries.migration_follows_exit_of_destination.reset` |
+
+## A metrics request that raced with a listener's retry
+
+`host_disk::node_serves_while_its_predecessor_waits_for_a_hung_disk` failed once, because its request for `/metrics` was refused. The predecessor held `status_listen`
+at the node's start, and the node retries that every second. The test now waits until status reports no `listener_closed`. Its assertions are unchanged.

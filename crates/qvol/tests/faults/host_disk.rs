@@ -199,6 +199,8 @@ fn check_service_until_repair(
     repair();
     scenario.wait_until_all_healthy();
     assert_eq!(scenario.find_problem("disk_unavailable"), None);
+    // A predecessor may have held the metrics port, which the node then retries every second.
+    wait_until("every listener is open", || scenario.find_problem("listener_closed").is_none());
     assert_eq!(scenario.get_counter(HOST, "replicas_lost"), 0);
     stop_load(load);
     scenario.control_nodes("kill", &["node1"]);

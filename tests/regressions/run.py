@@ -118,7 +118,9 @@ def main():
         len(os.sched_getaffinity(0)), memory_bytes // MEMORY_BYTES_PER_CORE
     )
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("filters", nargs="*", help="parts of names; default: all cases")
+    parser.add_argument(
+        "filters", nargs="*", help="parts of SUBSYSTEM/NAME; default: all cases"
+    )
     parser.add_argument("--cores", type=int, default=max(1, core_count))
     parser.add_argument(
         "--log-directory", type=Path, default=DIRECTORY / "../../target/regressions"
@@ -126,18 +128,26 @@ def main():
     parser.add_argument("--list", action="store_true", help="print the cases' names")
     parser.add_argument("--in-namespaces", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    for path in sorted(DIRECTORY.glob("cases/*.py")):
-        importlib.import_module(f"cases.{path.stem}")
+    for path in sorted(DIRECTORY.glob("cases/*/*.py")):
+        importlib.import_module(f"cases.{path.parent.name}.{path.stem}")
     if options.in_namespaces:
         if os.getppid() != 1:
             parser.error("--in-namespaces is only for the processes that run.py starts")
         run_in_namespaces(CASES[options.in_namespaces])
 
-    expected_failures = set((DIRECTORY / "expected_failures.txt").read_text().split())
+    expected_failures = {
+        name
+        for path in DIRECTORY.glob("cases/*/expected_failures.txt")
+        for name in path.read_text().split()
+    }
     if unknown_names := expected_failures - CASES.keys():
         parser.error(f"expected_failures.txt lists unknown cases: {unknown_names}")
     filters = options.filters or [""]
-    cases = [case for name, case in CASES.items() if any(it in name for it in filters)]
+    cases = [
+        case
+        for case in CASES.values()
+        if any(it in f"{case.subsystem}/{case.name}" for it in filters)
+    ]
     if not cases:
         parser.error(f"no case matches {filters}")
     if options.list:

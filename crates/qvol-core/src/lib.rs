@@ -70,16 +70,20 @@ pub use protocol::config::{
     ConfigEvent, MAX_NAME_LENGTH, MAX_VOLUME_BYTES, Member, REPLICA_COUNT, RetainedReplica,
     VolumeConfig, validate_name, validate_size,
 };
+pub use protocol::discovery::{DiskHeartbeat, Heartbeat, Location, NameAnswer, WitnessReport};
 pub use protocol::endpoint::{Endpoint, Part, Slot};
 pub use protocol::history::{EpochArchive, EpochHistory};
 pub use protocol::limits::{LimitsChange, RequestShare, VolumeLimits, Weight};
-pub use protocol::message::{
-    AbsentClients, AttachmentReport, Channel, ConnectedClient, ControllerMessage, Credit,
-    DiskHeartbeat, FrontendMessage, Heartbeat, Lease, Location, MAX_MESSAGE_BYTES, Message,
-    NameAnswer, Promise, ReadKind, ReplicaAddress, ReplicaReply, ReplicaReport, ReplicaRequest,
-    ResyncOrder, SessionAddress, SessionStatus, WitnessReport, Write, WriterStatus,
+pub use protocol::message::{Channel, MAX_MESSAGE_BYTES, Message};
+pub use protocol::replica::{
+    Credit, Lease, Promise, ReplicaAddress, ReplicaReply, ReplicaReport, ReplicaRequest,
+    ResyncOrder,
 };
 pub use protocol::rollbacks::RollbackEvidence;
+pub use protocol::session::{
+    AbsentClients, AttachmentReport, ConnectedClient, ControllerMessage, FrontendMessage, ReadKind,
+    SessionAddress, SessionStatus, Write, WriterStatus,
+};
 pub use protocol::updates::{GatewayUpdate, ShardUpdate};
 pub use protocol::writer::{
     Claim, ClientFloor, ConnectionNumber, Departure, Exemption, Fence, FenceKind, MAX_FENCE_COUNT,

@@ -16,6 +16,7 @@ class Skipped(Exception):
 
 @dataclasses.dataclass
 class Case:
+    subsystem: str
     name: str
     function: Callable
     timeout: int
@@ -34,11 +35,13 @@ def register_case(*variants, timeout=240, core_count=1, needs_disk=False):
 
     def register_function(function):
         for arguments in [(variant,) for variant in variants] or [()]:
-            name = ".".join(
-                [function.__module__.split(".")[-1], function.__name__, *arguments]
-            )
+            *_, subsystem, module = function.__module__.split(".")
+            name = ".".join([module, function.__name__, *arguments])
             bound_function = functools.partial(function, *arguments)
-            CASES[name] = Case(name, bound_function, timeout, core_count, needs_disk)
+            assert name not in CASES, f"two cases are named {name}"
+            CASES[name] = Case(
+                subsystem, name, bound_function, timeout, core_count, needs_disk
+            )
         return function
 
     return register_function

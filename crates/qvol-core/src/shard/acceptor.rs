@@ -5,12 +5,12 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use super::{
     context::Context,
     disk::{AfterSync, Disk, QueryOwner},
-    doubt::Doubt,
     leases::LeaseState,
+    queues::serial_writes::SerialWrites,
     records::{ReplicaRecord, save_record},
-    resync::{Resync, ResyncHistory},
-    retention::RepairState,
-    serial_writes::SerialWrites,
+    repair::resync::{Resync, ResyncHistory},
+    repair::retention::RepairState,
+    rollback::doubt::Doubt,
 };
 use crate::{
     BlockContent, BlockRun, Credit, Endpoint, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS,

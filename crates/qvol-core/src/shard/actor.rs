@@ -7,7 +7,7 @@ use super::{
     calls::Calls,
     context::{Context, LatencyKind, LatencySample},
     publisher::Publisher,
-    rollback_check::{RollbackCheck, check_positions},
+    rollback::rollback_check::{RollbackCheck, check_positions},
 };
 use crate::{
     Channel, DiskEvidence, DiskPosition, Endpoint, GatewayUpdate, Incident, MarkerState, Message,

@@ -7,8 +7,8 @@ use super::{
     context::Context,
     disk::{AfterSync, Disk},
     majority_probes::{Caller, MajorityProbes},
+    repair::scrub::Scrubber,
     replicas::Replicas,
-    scrub::Scrubber,
 };
 use crate::{CallError, CallResult, Copies, HostCall, Member, Message, Reply, Storage};
 

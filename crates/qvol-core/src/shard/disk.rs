@@ -9,9 +9,9 @@ use std::{
 
 use super::{
     context::Context,
-    read_queue::ReadQueue,
+    queues::read_queue::ReadQueue,
+    queues::write_queue::WriteQueue,
     records::{NodeRecord, save_record},
-    write_queue::WriteQueue,
 };
 use crate::{
     BlockRun, ConfigVersion, DiskPosition, Endpoint, LogIndex, Message, Query, RecordKey,

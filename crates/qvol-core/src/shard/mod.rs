@@ -2,49 +2,36 @@
 
 mod acceptor;
 mod actor;
-mod admission;
-mod background;
 mod calls;
-mod chunk_comparison;
 mod commands;
-mod comparison;
 mod context;
-mod credit_pool;
 mod disk;
-mod disk_queue;
-mod divergence;
-mod doubt;
 mod leases;
 mod majority_probes;
 mod publisher;
-mod read_queue;
+mod queues;
 mod records;
+mod repair;
 mod replicas;
-mod resync;
-mod retention;
-mod rollback_check;
-mod scrub;
-mod serial_writes;
+mod rollback;
 mod space;
 mod startup;
-mod throttle;
-mod write_queue;
 
 use std::{collections::BTreeSet, time::Duration};
 
 pub use self::actor::{Shard, ShardOptions};
-pub use self::comparison::VersionList;
 pub use self::records::RecordError;
+pub use self::repair::comparison::VersionList;
 use self::{
     acceptor::Replica,
-    background::QueuedScan,
     context::{Context, LatencyKind},
     disk::{AfterSync, Disk, QueryOwner},
+    repair::background::QueuedScan,
+    repair::retention::overlay_runs,
+    repair::scrub::Scrubber,
+    repair::throttle::{Direction, Throttle},
     replicas::Replicas,
-    retention::overlay_runs,
-    scrub::Scrubber,
     startup::open_disk,
-    throttle::{Direction, Throttle},
 };
 use crate::{
     BlockRun, DiskEvidence, Endpoint, Message, QueryResult, ReplicaAddress, ReplicaCondition,

@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     acceptor::Replica, context::Context, disk::Disk, replicas::Replicas,
-    rollback_check::RollbackCheck,
+    rollback::rollback_check::RollbackCheck,
 };
 use crate::{
     Incident, MarkerState, NodeId, ReplicaCondition, ReplicaId, ReplicaStatus, ShardUpdate,

@@ -6,10 +6,10 @@ use super::{
     acceptor::Replica,
     context::Context,
     disk::{AfterSync, Disk},
-    doubt::Doubt,
     leases::LeaseState,
     records::{NodeRecord, RecordError, Records},
     replicas::Replicas,
+    rollback::doubt::Doubt,
 };
 use crate::{
     DiskEvidence, DiskHistory, DiskId, ReplicaCondition, ReplicaId, Storage,

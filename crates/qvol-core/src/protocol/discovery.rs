@@ -1,0 +1,73 @@
+//! Messages with which hosts find each other and their volumes.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskPosition, HostInfo, Incarnation, Slot, VolumeConfig, VolumeId, VolumeLocation};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender's open disks.
+    pub disks: Vec<DiskHeartbeat>,
+    /// Present until each of `disks` is checked, which shows that the receiver has had a heartbeat.
+    pub introduction: Option<HostInfo>,
+    pub host_digest: u64,
+    pub free_bytes: u64,
+    /// The sender shares a volume with the receiver, and takes it for down without its heartbeats.
+    pub is_to_peer: bool,
+    /// The sender is overloaded, and may leave out its next heartbeat.
+    pub may_skip_next: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiskHeartbeat {
+    pub slot: Slot,
+    /// Of the shard.
+    pub incarnation: Incarnation,
+    pub position: Option<DiskPosition>,
+    /// The shard has checked the receiver's complete [`WitnessReport`]. Otherwise it asks for one.
+    pub is_checked: bool,
+}
+
+/// The positions of the receiving host's disks, as the sending host saw them.
+///
+/// One that is addressed to a gateway has positions of the sender's own disks, for it to witness.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WitnessReport {
+    /// Of the [`DiskHeartbeat`] that this answers.
+    pub incarnation: Option<Incarnation>,
+    pub positions: Vec<DiskPosition>,
+    /// The sender's disks that are not open, and may hold more positions. Without any, the report is
+    /// complete.
+    pub unopened_slots: Vec<Slot>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NameAnswer {
+    pub name: String,
+    pub token: u64,
+    /// Each volume of this name that the sender holds or controls.
+    pub locations: Vec<Location>,
+    /// Those of which it has a replica that votes.
+    pub intact_volumes: Vec<VolumeId>,
+    /// The other volumes of this name that the sender has heard of, if it has `locations`.
+    pub rivals: Vec<VolumeLocation>,
+    /// Each volume of `locations` that the sender knows to have lost the name, with its successor.
+    pub successors: Vec<(VolumeId, VolumeLocation)>,
+    /// Set if one of `locations` has had an outage. The sender searches for more rivals for this much
+    /// longer, and is then to be asked again.
+    pub search_duration: Option<Duration>,
+    /// How many hosts the sender knows.
+    pub host_count: usize,
+}
+
+/// The newest that one node knows of a volume.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Location {
+    pub config: Arc<VolumeConfig>,
+    /// `config` is known to be on a quorum, so a replica that it omits may delete its data.
+    pub is_committed: bool,
+    /// The controller of `config.version.epoch` has recently reported progress.
+    pub has_controller: bool,
+}

@@ -1,0 +1,260 @@
+//! Messages between a controller or candidate and a replica, and between replicas.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::elapsed::ElapsedTimes;
+use crate::{
+    BlockRun, ConfigVersion, DiskHistory, DiskPosition, Entry, Epoch, LogIndex, Member, NodeId,
+    Query, QueryResult, ReplicaId, VersionList, VolumeConfig, VolumeId,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaAddress {
+    pub volume: VolumeId,
+    pub replica: ReplicaId,
+    /// The epoch of the request. A reply repeats it.
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReplicaRequest {
+    /// Asks whether a prepare would be welcome. `handover_from` names a controller that consents.
+    PreVote {
+        handover_from: Option<Epoch>,
+    },
+    Prepare,
+    /// Answers a [`ReplicaReply::PromiseSent`] whose promise has not arrived.
+    RepeatPromise {
+        sent_count: u32,
+    },
+    Configure(Arc<VolumeConfig>),
+    Append {
+        entry: Entry,
+        commit_index: LogIndex,
+        /// The commit needs a full member, which then takes any discard.
+        is_space_short: bool,
+    },
+    /// The controller's repeated state. Answered by [`ReplicaReply::Report`].
+    Lease(Box<Lease>),
+    /// Asks whether the epoch is still the promised one, on behalf of reads.
+    Confirm {
+        round: u64,
+    },
+    /// Reads after applying the tail through `commit_index`.
+    Query {
+        token: u64,
+        commit_index: LogIndex,
+        query: Query,
+    },
+    /// A resync target's [`Query::Changes`], which the source admits by `complete_copies`.
+    Scan {
+        token: u64,
+        commit_index: LogIndex,
+        query: Query,
+        complete_copies: u8,
+    },
+    /// Another member's scrubber asks for the versions of a non-empty prefix of `blocks`.
+    ListVersions {
+        token: u64,
+        blocks: Range<u64>,
+    },
+    Repair(Vec<BlockRun>),
+    /// Starts a scrub, whose end is answered by [`ReplicaReply::Verified`] if it passes.
+    Verify,
+    /// No host admits the successor of this replica in doubt. If its deletion helps to make room for
+    /// `required_bytes`, it is deleted if `is_verified`, and else answers [`ReplicaReply::CanReleaseSpace`].
+    ReleaseSpace {
+        config: Arc<VolumeConfig>,
+        required_bytes: u64,
+        /// A complete voter has just answered [`ReplicaReply::Verified`].
+        is_verified: bool,
+    },
+    /// Reads a replica that is retained or in doubt, under any epoch: it holds only committed blocks,
+    /// and gets no more. The reply counts toward no quorum.
+    ReadRetained {
+        token: u64,
+        blocks: Range<u64>,
+        /// These two tell a replica in doubt, which adopts no config, which of its tail is committed.
+        config: Arc<VolumeConfig>,
+        commit_index: LogIndex,
+    },
+    /// Asks for [`crate::Storage::accepts_discard`].
+    CheckDiscard {
+        token: u64,
+        blocks: Range<u64>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lease {
+    /// On the controller's clock. It only orders the leases of one epoch.
+    pub sent_at: Duration,
+    /// The controller hears a quorum, and commits if anything is pending.
+    pub has_progress: bool,
+    /// The same, but it serves nothing yet, because it is still committing recovered entries.
+    pub is_recovering: bool,
+    /// The next lease comes up to two seconds later, unless [`ReplicaReply::NeedsLease`] asks for it.
+    pub is_idle: bool,
+    pub commit_index: LogIndex,
+    pub resync: Option<ResyncOrder>,
+    pub elapsed_times: ElapsedTimes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResyncOrder {
+    pub sources: Vec<Member>,
+    /// The sources form a quorum with the target. Otherwise each is complete, and one suffices.
+    pub is_quorum: bool,
+    /// Volumes with fewer complete copies go first.
+    pub complete_copies: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReplicaReply {
+    PreVote {
+        is_granted: bool,
+        promised: Epoch,
+        config: Arc<VolumeConfig>,
+    },
+    Promise(Box<Promise>),
+    /// Answers a repeated prepare, in place of a promise with a large tail. It follows that promise on
+    /// the same link, so one that is still missing was lost.
+    PromiseSent {
+        sent_count: u32,
+    },
+    /// The config `version` and the entries at `indexes` are durable.
+    Ack {
+        version: ConfigVersion,
+        indexes: Vec<Range<LogIndex>>,
+        disk_position: DiskPosition,
+        credit: Credit,
+    },
+    Report(ReplicaReport),
+    /// The replica has cut an idle lease to the usual length.
+    NeedsLease,
+    Confirmed {
+        round: u64,
+    },
+    /// `is_complete` holds through the request's `commit_index`, from before the read started.
+    QueryResult {
+        token: u64,
+        is_complete: bool,
+        result: QueryResult,
+    },
+    ScanRefused {
+        token: u64,
+    },
+    /// These blocks fail their checksum here, or are [unconfirmed](BlockRun::is_unconfirmed).
+    Corrupt(Range<u64>),
+    /// A scrub has just read the whole replica, and no block is corrupt.
+    Verified,
+    /// See [`ReplicaRequest::ReleaseSpace`].
+    CanReleaseSpace,
+    Versions {
+        token: u64,
+        versions: VersionList,
+    },
+    /// This replica or `peer` claims to be complete, and has older versions of `blocks` than the other.
+    Outdated {
+        blocks: Range<u64>,
+        peer: Member,
+    },
+    /// The request's epoch is below `promised`.
+    Refused {
+        promised: Epoch,
+        config: Arc<VolumeConfig>,
+    },
+    /// The replica has not adopted a config of the request's epoch.
+    NeedsConfig,
+    /// The host has no such replica, or one that is in doubt, or whose commits are not in the
+    /// epoch's history. For the epoch, this is final.
+    Lost,
+    /// Answers [`ReplicaRequest::ReadRetained`]: the replica is gone, or has diverged.
+    NoCopy,
+    /// Answers [`ReplicaRequest::CheckDiscard`].
+    DiscardChecked {
+        token: u64,
+        is_accepted: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promise {
+    pub config: Arc<VolumeConfig>,
+    pub commit_index: LogIndex,
+    pub complete_index: LogIndex,
+    /// See [`crate::Progress::applied`].
+    pub applied_indexes: Vec<Range<LogIndex>>,
+    pub tail: Vec<Entry>,
+    pub disk_history: DiskHistory,
+    /// What the promising host has seen of the other members' disks.
+    pub witnessed: Vec<(NodeId, DiskPosition)>,
+    /// The age of the last lease that reported progress, and that lease's times.
+    pub elapsed_times: Option<(Duration, ElapsedTimes)>,
+}
+
+/// How much a replica takes, and where its entries spend their time. See `docs/flow-control.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Credit {
+    /// The controller sends no new entry while those that are unacknowledged have this many bytes.
+    pub bytes: u32,
+    /// How long the acknowledged entries waited for their turn. In a report, how long the shard's
+    /// next entry has.
+    pub queue_time: Duration,
+    /// How long the storage has recently taken to make an entry durable, for any replica.
+    pub service_time: Duration,
+    /// The same, with the delay that a saturated storage causes by its own requests.
+    pub total_service_time: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub commit_index: LogIndex,
+    pub complete_index: LogIndex,
+    /// Kept current only during a membership change, because it costs a sync.
+    pub durable_complete_index: LogIndex,
+    pub allocated_bytes: u64,
+    pub is_full: bool,
+    /// See [`crate::Storage::accepts_overwrites`].
+    pub accepts_overwrites: bool,
+    /// The disk is not keeping up, or has just refused an entry.
+    pub is_stalled: bool,
+    /// The highest index that waits for its turn at the disk, or 0.
+    pub queued_index: LogIndex,
+    pub credit: Credit,
+    /// The replica knows of a corrupt block, and no repair or overwrite of it is known to be durable.
+    pub has_corrupt_blocks: bool,
+    /// Above the config's count if the replica has learned that it went on from a rollback.
+    pub rollback_count: u32,
+    /// Changes whenever a resync advances.
+    pub resync_chunk_count: u32,
+}
+
+impl ReplicaReport {
+    /// Whether entry `index`, unless it is lost or acknowledged, is on a disk that makes progress,
+    /// or waits for its turn there.
+    pub(crate) fn has_queued(&self, index: LogIndex) -> bool {
+        !self.is_stalled && self.queued_index >= index
+    }
+}
+
+impl ReplicaRequest {
+    /// Whether the request comes from a resync target or a scrubber, and not from the epoch's own node.
+    pub fn is_scan(&self) -> bool {
+        matches!(self, Self::Scan { .. } | Self::ListVersions { .. })
+    }
+}
+
+impl ReplicaReply {
+    /// Whether the reply goes to a resync target or a scrubber, and not to the epoch's gateway.
+    pub fn is_scan(&self) -> bool {
+        matches!(
+            self,
+            Self::ScanRefused { .. }
+                | Self::Versions { .. }
+                | Self::QueryResult { result: QueryResult::Changes { .. }, .. }
+        )
+    }
+}

@@ -1,0 +1,143 @@
+//! Compares the versions and checksums of two replicas, while both take writes.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use rangemap::{RangeMap, RangeSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{BLOCK_SIZE, BlockChecksum, BlockContent, BlockRun, LogIndex};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum ContentDigest {
+    Checksum(BlockChecksum),
+    Zero,
+    Corrupt,
+}
+
+type BlockDigest = (LogIndex, ContentDigest);
+
+/// What a replica holds in a range of blocks, without the data.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VersionList {
+    blocks: Range<u64>,
+    /// From before the blocks were read, so they reflect every write through it.
+    complete_index: LogIndex,
+    digests: Vec<(Range<u64>, BlockDigest)>,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Differences {
+    /// One replica lacks a version, although it claims to be complete through that version.
+    pub outdated: RangeSet<u64>,
+    /// The versions are equal, and the data is not.
+    pub conflicting: RangeSet<u64>,
+}
+
+impl VersionList {
+    /// `runs` are all written blocks among `blocks`.
+    pub(crate) fn new(blocks: Range<u64>, complete_index: LogIndex, runs: &[BlockRun]) -> Self {
+        let mut digests = Vec::new();
+        for run in runs {
+            let mut push_digest = |blocks, content| digests.push((blocks, (run.version, content)));
+            match &run.content {
+                BlockContent::Data(data) => {
+                    let contents = data.checksums.iter().zip(data.bytes.chunks(BLOCK_SIZE));
+                    for (block, (&stored, bytes)) in run.get_blocks().zip(contents) {
+                        // Equal legacy checksums do not show equal data.
+                        let checksum =
+                            if stored.is_legacy() { BlockChecksum::compute(bytes) } else { stored };
+                        push_digest(block..block + 1, ContentDigest::Checksum(checksum));
+                    }
+                }
+                BlockContent::Zero => push_digest(run.get_blocks(), ContentDigest::Zero),
+                BlockContent::Corrupt => push_digest(run.get_blocks(), ContentDigest::Corrupt),
+            }
+        }
+        Self { blocks, complete_index, digests }
+    }
+
+    pub(crate) fn get_blocks(&self) -> Range<u64> {
+        self.blocks.clone()
+    }
+
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        16 * self.digests.len()
+    }
+
+    /// Compares the blocks that both lists cover.
+    pub(crate) fn find_differences(&self, other: &Self) -> Differences {
+        let start = self.blocks.start.max(other.blocks.start);
+        let end = self.blocks.end.min(other.blocks.end);
+        let [own_digests, other_digests] = [self, other].map(|list| {
+            let digests = list.digests.iter().filter(|(blocks, _)| !blocks.is_empty());
+            RangeMap::from_iter(digests.cloned())
+        });
+        let ranges = own_digests.iter().chain(other_digests.iter()).map(|(blocks, _)| blocks);
+        let bounds = ranges.flat_map(|blocks| [blocks.start, blocks.end]).chain([end]);
+        let bounds = BTreeSet::from_iter(bounds.filter(|bound| (start..=end).contains(bound)));
+
+        let mut differences = Differences::default();
+        for (first_block, end_block) in bounds.iter().zip(bounds.iter().skip(1)) {
+            let [(own_version, own_content), (other_version, other_content)] =
+                [&own_digests, &other_digests]
+                    .map(|digests| *digests.get(first_block).unwrap_or(&(0, ContentDigest::Zero)));
+            let contents = [own_content, other_content];
+            // A corrupt block has a repair of its own.
+            if contents == [ContentDigest::Zero; 2] || contents.contains(&ContentDigest::Corrupt) {
+                continue;
+            }
+            let older = if own_version < other_version { self } else { other };
+            if own_version == other_version && own_content != other_content {
+                differences.conflicting.insert(*first_block..*end_block);
+            } else if own_version != other_version
+                && own_version.max(other_version) <= older.complete_index
+            {
+                differences.outdated.insert(*first_block..*end_block);
+            }
+        }
+        differences
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::BlockData;
+
+    /// Takes (block, version, byte) for each written block, where the byte 0 means a discard.
+    fn build_list(complete_index: LogIndex, blocks: &[(u64, LogIndex, u8)]) -> VersionList {
+        let runs = blocks.iter().map(|&(first_block, version, byte)| {
+            let data = BlockContent::Data(BlockData::new(vec![byte; BLOCK_SIZE].into()));
+            let content = if byte == 0 { BlockContent::Zero } else { data };
+            BlockRun { first_block, block_count: 1, version, content }
+        });
+        VersionList::new(0..8, complete_index, &Vec::from_iter(runs))
+    }
+
+    #[test]
+    fn different_blocks_with_one_legacy_checksum_conflict() {
+        let [left, right] = [1, 2].map(|byte| {
+            let checksums = vec![BlockChecksum::compute_legacy(&[])].into();
+            let data = BlockData { bytes: vec![byte; BLOCK_SIZE].into(), checksums };
+            let content = BlockContent::Data(data);
+            let run = BlockRun { first_block: 0, block_count: 1, version: 1, content };
+            VersionList::new(0..8, 1, &[run])
+        });
+        assert_eq!(left.find_differences(&right).conflicting, RangeSet::from_iter(Some(0..1)));
+    }
+
+    #[test]
+    fn only_a_version_that_a_replica_claims_and_lacks_is_a_difference() {
+        let newer =
+            build_list(9, &[(0, 1, 1), (1, 5, 2), (2, 6, 3), (3, 4, 0), (5, 3, 1), (7, 2, 4)]);
+        let older = build_list(5, &[(0, 1, 1), (1, 2, 1), (2, 2, 1), (3, 2, 1), (5, 3, 2)]);
+        let expected = Differences {
+            outdated: RangeSet::from_iter([1..2, 3..4, 7..8]),
+            conflicting: RangeSet::from_iter(Some(5..6)),
+        };
+        assert_eq!(older.find_differences(&newer), expected);
+        assert_eq!(newer.find_differences(&older), expected);
+        let prefix = VersionList { blocks: 0..1, ..older };
+        assert_eq!(prefix.find_differences(&newer), Differences::default());
+    }
+}

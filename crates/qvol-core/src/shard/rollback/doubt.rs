@@ -1,0 +1,91 @@
+//! What this process knows about whether one replica has lost state. The record holds the verdict.
+
+use crate::Epoch;
+
+#[derive(Clone, Debug, Hash)]
+enum Origin {
+    /// This process created the replica, so no rollback of the disk has affected it.
+    Created,
+    /// The replica was on the disk at the start, with this promise.
+    Recovered(Epoch),
+    /// It has since become complete under a later epoch.
+    Continued,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Doubt {
+    origin: Origin,
+    is_damaged: bool,
+    contradicting_epoch: Option<Epoch>,
+    needs_comparison: bool,
+}
+
+impl Doubt {
+    pub fn for_created_replica() -> Self {
+        Self {
+            origin: Origin::Created,
+            is_damaged: false,
+            contradicting_epoch: None,
+            needs_comparison: false,
+        }
+    }
+
+    pub fn for_recovered_replica(promised: Epoch) -> Self {
+        Self { origin: Origin::Recovered(promised), ..Self::for_created_replica() }
+    }
+
+    pub fn may_be_rolled_back(&self) -> bool {
+        !matches!(self.origin, Origin::Created)
+    }
+
+    pub fn is_recovered_promise(&self, promised: Epoch) -> bool {
+        matches!(self.origin, Origin::Recovered(epoch) if epoch == promised)
+    }
+
+    /// The replica is complete under `promised`. Returns whether the volume has thereby continued,
+    /// for the first time, from what this process recovered.
+    pub fn record_completeness(&mut self, promised: Epoch) -> bool {
+        let has_continued = matches!(self.origin, Origin::Recovered(epoch) if epoch < promised);
+        if has_continued {
+            self.origin = Origin::Continued;
+        }
+        has_continued
+    }
+
+    /// Whether the storage has lost some of the replica's mutations.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged
+    }
+
+    pub fn record_damage(&mut self) {
+        self.is_damaged = true;
+    }
+
+    /// Whether a newer config's history lacks the replica's commits. That config may yet lose to a
+    /// majority.
+    pub fn is_contradicted(&self) -> bool {
+        self.contradicting_epoch.is_some()
+    }
+
+    pub fn is_contradicted_by(&self, epoch: Epoch) -> bool {
+        self.contradicting_epoch == Some(epoch)
+    }
+
+    pub fn record_contradiction(&mut self, epoch: Epoch) {
+        self.contradicting_epoch = self.contradicting_epoch.max(Some(epoch));
+    }
+
+    /// The replica's own history goes on: its controller makes progress, or it adopts a config.
+    pub fn clear_contradiction(&mut self) {
+        self.contradicting_epoch = None;
+    }
+
+    /// A config has shown a rollback, so the replica may hold writes that the other voters lack.
+    pub fn request_comparison(&mut self) {
+        self.needs_comparison = true;
+    }
+
+    pub fn take_comparison_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_comparison)
+    }
+}

@@ -9,9 +9,8 @@ use qvol_core::{
 };
 
 use crate::{
-    Disk, Engine, EngineOptions, FileId, LEGACY_MAPPED_FORMAT_VERSION, Layout,
-    MAPPED_DIRECTORY_VERSION, MAPPED_FORMAT_VERSION, MappedEngine, OpenError,
-    checkpoint_copies::StoredCheckpoint,
+    Disk, Engine, EngineOptions, FileId, Layout, MAPPED_DIRECTORY_VERSION, MAPPED_FORMAT_VERSION,
+    MappedEngine, OpenError, checkpoint_copies::StoredCheckpoint,
 };
 
 pub enum AnyEngine<D> {
@@ -49,9 +48,7 @@ impl<D: Disk> AnyEngine<D> {
     pub fn open(mut disk: D, options: EngineOptions) -> Result<Self, OpenError> {
         let files = BTreeMap::from_iter(disk.list_files()?);
         let layout = match disk.read_format() {
-            Some(
-                LEGACY_MAPPED_FORMAT_VERSION | MAPPED_FORMAT_VERSION | MAPPED_DIRECTORY_VERSION,
-            ) => Layout::Mapped,
+            Some(3 | 5 | 7 | MAPPED_DIRECTORY_VERSION) => Layout::Mapped,
             _ if files.is_empty() => options.layout,
             Some(_) => Layout::Sparse,
             None => infer_layout(&mut disk, &files).unwrap_or(options.layout),

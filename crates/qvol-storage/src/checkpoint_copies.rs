@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Buffer, Disk, DiskError, FORMAT_VERSION, FileId, LEGACY_FORMAT_VERSION,
     LEGACY_MAPPED_FORMAT_VERSION, MAPPED_FORMAT_VERSION, OpenError,
+    UNEXTENDED_MAPPED_FORMAT_VERSION,
     blocking::{read_sectors, sync_file, write_durably},
     buffer::Arena,
     format_1,
@@ -202,8 +203,11 @@ fn decode_copy(
             (verified.decode(version, unreadable_ranges, arena)?, None)
         }
         _ => {
+            let is_unextended = (expected_version, version)
+                == (MAPPED_FORMAT_VERSION, UNEXTENDED_MAPPED_FORMAT_VERSION);
+            let version = if is_unextended { version } else { expected_version };
             let frame: Frame<(CheckpointHeader, u64)> =
-                verified.decode(expected_version, unreadable_ranges, arena)?;
+                verified.decode(version, unreadable_ranges, arena)?;
             let (header, payload_hash) = frame.header;
             (frame.map_header(|_| header), Some(payload_hash))
         }

@@ -149,6 +149,8 @@ pub enum DecodeError {
     Version(u32),
     #[error("{0}")]
     Encoding(#[from] postcard::Error),
+    #[error("{0}")]
+    Extensions(#[from] serde_json::Error),
     #[error("it has more payloads than placements")]
     MissingPlacement,
     #[error("a counter in its header is out of range")]

@@ -45,14 +45,16 @@ pub use mapped::{MappedEngine, SpaceReport};
 pub use simulated_disk::{DeviceCosts, SectorDefect, SimulatedDisk, SimulatedDiskOptions};
 
 /// The version in a data directory's `format` file. It also covers the values of records.
-pub const DIRECTORY_VERSION: u32 = 6;
+pub const DIRECTORY_VERSION: u32 = 8;
 /// The same in the mapped layout.
-pub const MAPPED_DIRECTORY_VERSION: u32 = 7;
+pub const MAPPED_DIRECTORY_VERSION: u32 = 9;
 /// The version of frames and tables. Version 1 is migrated at start.
 pub const FORMAT_VERSION: u32 = 4;
 /// The version of checkpoints in the mapped layout.
-pub const MAPPED_FORMAT_VERSION: u32 = 5;
-/// The predecessors of those two. They differ only in having CRC32Cs for all blocks, and no hash of
+pub const MAPPED_FORMAT_VERSION: u32 = 8;
+/// Its predecessor, which only lacks the extensions.
+const UNEXTENDED_MAPPED_FORMAT_VERSION: u32 = 5;
+/// The first versions with stamps, in each layout. They differ only in having CRC32Cs for all blocks, and no hash of
 /// a checkpoint's payloads, so a start converts nothing.
 const LEGACY_FORMAT_VERSION: u32 = 2;
 const LEGACY_MAPPED_FORMAT_VERSION: u32 = 3;

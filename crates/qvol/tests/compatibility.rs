@@ -7,6 +7,7 @@
 //!
 //! `cluster-format-2.tar.gz` and `cluster-format-3.tar.gz` are the same for commit 63c5d30, in the sparse
 //! and the mapped layout. They also hold the state directories, with the markers and catalog caches.
+//! `cluster-format-6.tar.gz` and `cluster-format-7.tar.gz` are those of qvol 0.2.0.
 //!
 //! Never regenerate an archive. When a format changes, add one for the new version.
 
@@ -88,6 +89,16 @@ fn sparse_data_of_format_2_is_readable_and_writable() {
 #[test]
 fn mapped_data_of_format_3_is_readable_and_writable() {
     check_fixture("cluster-format-3.tar.gz", 0);
+}
+
+#[test]
+fn sparse_data_of_version_0_2_0_is_readable_and_writable() {
+    check_fixture("cluster-format-6.tar.gz", NODES.len());
+}
+
+#[test]
+fn mapped_data_of_version_0_2_0_is_readable_and_writable() {
+    check_fixture("cluster-format-7.tar.gz", 0);
 }
 
 fn check_fixture(archive_name: &str, table_count: usize) {

@@ -353,6 +353,7 @@ fn build_content(
         sections: store.allocator.list_sections().to_vec(),
         group_count: store.allocator.get_group_count(),
         region_count: store.space.get_region_count(),
+        extensions: <_>::default(),
     };
     embed_unwritten_payloads(&mut closed.state_image, &store.unwritten_addresses);
     let mut additions = build_damage_mutations(damage.into_iter().collect());

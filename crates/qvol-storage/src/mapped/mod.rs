@@ -10,6 +10,7 @@ mod archive;
 mod check;
 mod checkpoint;
 mod engine;
+mod extensions;
 mod map;
 mod overlay;
 mod placer;

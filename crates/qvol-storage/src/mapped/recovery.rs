@@ -28,7 +28,6 @@ use crate::{
     blocking::read_sectors,
     buffer::Arena,
     checkpoint_copies::{CheckpointHeader, StoredCheckpoint},
-    frame::DecodeError,
     memory::MemoryBudget,
     mutation::invalidate_block,
     state::State,
@@ -65,8 +64,8 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
     let mut checkpoint = StoredCheckpoint::read(disk, &file_lengths, MAPPED_FORMAT_VERSION)?;
     let (mut state, layout, header, salt) = match &mut checkpoint {
         Some(stored) => {
-            let layout = postcard::from_bytes(stored.get_layout().unwrap_or_default())
-                .map_err(|error| DecodeError::from(error).for_file(FileId::Checkpoint(0)))?;
+            let layout = StoredLayout::decode(stored.get_layout().unwrap_or_default())
+                .map_err(|error| error.for_file(FileId::Checkpoint(0)))?;
             (restore_roots(stored.take_state(), &layout), layout, stored.get_header(), stored.salt)
         }
         None => {

@@ -10,13 +10,14 @@ use serde::{Deserialize, Serialize};
 use super::{
     allocator::{Allocator, group::StoredPage},
     archive::Archive,
+    extensions::Extensions,
     map::{Map, MissingPage, PageLoss, Subtree},
     purpose::Requests,
     replica::Replica,
     run::Address,
     space::Space,
 };
-use crate::{DiskError, PageErrors, buffer::Arena, state::State};
+use crate::{DiskError, PageErrors, buffer::Arena, frame::DecodeError, state::State};
 
 /// What the trees hold beside the replicas' blocks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,11 +43,21 @@ pub struct StoredLayout {
     pub group_count: u64,
     /// The data files are at least this long.
     pub region_count: u64,
+    /// They follow the other fields, which are fixed. Add new fields there.
+    #[serde(skip)]
+    pub extensions: Extensions,
 }
 
 impl StoredLayout {
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("writing to a vector cannot fail").into()
+        let mut bytes = postcard::to_stdvec(self).expect("writing to a vector cannot fail");
+        self.extensions.append_to(&mut bytes);
+        bytes.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (layout, remainder): (Self, _) = postcard::take_from_bytes(bytes)?;
+        Ok(Self { extensions: Extensions::decode(remainder)?, ..layout })
     }
 }
 

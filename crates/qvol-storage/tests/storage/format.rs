@@ -56,8 +56,8 @@ fn assert_sample(harness: &mut Harness<impl TestDisk>, version: u32) {
 
 #[test]
 fn sample_of_each_format_is_readable_and_keeps_its_wal_file() {
-    for version in 1..=MAPPED_FORMAT_VERSION {
-        let is_mapped = [3, MAPPED_FORMAT_VERSION].contains(&version);
+    for version in 1..=5 {
+        let is_mapped = [3, 5].contains(&version);
         let new_version = if is_mapped { MAPPED_DIRECTORY_VERSION } else { DIRECTORY_VERSION };
         let directory = create_directory();
         for (name, bytes) in read_sample(version) {

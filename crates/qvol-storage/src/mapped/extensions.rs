@@ -1,0 +1,67 @@
+//! The part of a checkpoint that can grow without a new format version.
+//!
+//! It is JSON. A version ignores the fields that it does not know, and drops them at its next checkpoint.
+//! So a field that must not be dropped comes with a [`Feature`], which makes such a version refuse the disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qvol_core::ReplicaId;
+use serde::{Deserialize, Serialize};
+
+/// Something that a version must implement to open the disk. It is listed only while it is in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Feature {
+    /// Some blocks are still in the files of the sparse layout.
+    Import,
+}
+
+/// What a checkpoint stores for one replica's root, beside the pointer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RootFields {
+    /// From this block on, the sparse files hold versions that the tree may lack.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub import_cursor: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Extensions {
+    pub features: BTreeSet<Feature>,
+    /// Only for the roots that have a field.
+    pub roots: BTreeMap<ReplicaId, RootFields>,
+}
+
+impl Extensions {
+    pub fn append_to(&self, bytes: &mut Vec<u8>) {
+        serde_json::to_writer(bytes, self).expect("every key is a string");
+    }
+
+    /// `bytes` are empty in a checkpoint of version 3 or 5.
+    pub fn decode(bytes: &[u8]) -> serde_json::Result<Self> {
+        if bytes.is_empty() { Ok(Self::default()) } else { serde_json::from_slice(bytes) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unknown_fields_are_ignored_and_known_ones_are_kept() {
+        let text = r#"{"features": ["import"], "hint": 1,
+            "roots": {"0000000000000007": {"import_cursor": 256, "hint": [2]}}}"#;
+        let extensions = Extensions::decode(text.as_bytes()).unwrap();
+        assert_eq!(extensions.roots[&ReplicaId(7)].import_cursor, Some(256));
+        let mut bytes = Vec::new();
+        extensions.append_to(&mut bytes);
+        assert_eq!(Extensions::decode(&bytes).unwrap(), extensions);
+    }
+
+    #[test]
+    fn unknown_feature_is_an_error_that_names_it() {
+        let error = Extensions::decode(br#"{"features": ["compression"]}"#).unwrap_err();
+        assert!(error.to_string().contains("compression"), "{error}");
+    }
+}

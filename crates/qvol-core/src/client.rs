@@ -1,6 +1,6 @@
 //! The requests that the frontend takes from NBD connections.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,7 @@ pub enum CloseKind {
 pub struct ClientCheck {
     pub(crate) next_hop: NodeId,
     pub(crate) address: SessionAddress,
+    pub(crate) asked_at: Duration,
     pub(crate) clients: Arc<[ClientId]>,
 }
 
@@ -44,21 +45,17 @@ impl ClientCheck {
     }
 }
 
-/// What a frontend's machine knows of a client that has no connection to it.
+/// What a frontend knows of a recorded client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ClientState {
-    /// It can never connect again.
+    /// It has a connection to the volume here that has finished its handshake.
+    Connected,
+    /// It has none, and its process has exited.
     Exited,
-    /// Its process runs or, over TCP, it holds the socket of a connection to an earlier start.
-    Running,
-    /// It has closed such a socket, or its last TCP connection to this start, and has not reconnected.
-    Disconnected,
     /// It used a Unix socket of another machine, or of an earlier boot.
     OtherBoot,
+    /// It has no connection here, and may still run.
     Unknown,
-    /// It held the socket of a connection to an earlier start, until this frontend reset that. Or its
-    /// last TCP connection to this start has ended without its FIN.
-    Reset,
 }
 
 /// Offsets and lengths are in bytes, of any alignment. There is no flush: an answered write is durable.

@@ -6,135 +6,159 @@ use serde::{Deserialize, Serialize};
 
 use crate::validate_name;
 
-/// A `label` is the `ID` of an export name that ends in `@ID`.
-///
+/// The `ID[+N]` at the end of a guest's export name. A handover replaces `id`, and each declared
+/// migration issues a new `suffix`. Suffix 0 is not printed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GuestName {
+    pub id: String,
+    pub suffix: u64,
+}
+
+impl fmt::Display for GuestName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.suffix {
+            0 => formatter.write_str(&self.id),
+            suffix => write!(formatter, "{}+{suffix}", self.id),
+        }
+    }
+}
+
+impl FromStr for GuestName {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (id, digits) = text.split_once('+').unwrap_or((text, "0"));
+        validate_name(id)?;
+        // `u64::from_str` would accept a second `+`.
+        let suffix = (digits.parse().ok().filter(|_| !digits.starts_with('+')))
+            .ok_or_else(|| format!("invalid suffix {digits:.80?}: use a decimal number"))?;
+        Ok(Self { id: id.to_owned(), suffix })
+    }
+}
+
+/// What the export name says about the client. A `+TAG` belongs to the connection.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ClientName {
+    /// A tool with `NAME[:VOLUME_ID][+TAG]`.
+    Plain,
+    /// A tool with `NAME@ID`, which may be behind a proxy.
+    Proxied(String),
+    /// `NAME:VOLUME_ID@ID[+N]`.
+    Guest(GuestName),
+}
+
+impl ClientName {
+    fn get_id_and_suffix(&self) -> Option<(&str, u64)> {
+        match self {
+            Self::Plain => None,
+            Self::Proxied(id) => Some((id, 0)),
+            Self::Guest(name) => Some((&name.id, name.suffix)),
+        }
+    }
+}
+
+/// What the socket says about the client.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Peer {
+    /// The process on a Unix socket.
+    Process(ProcessId),
+    /// The boot id of a [`ClientName::Proxied`] on a Unix socket, whose process may be the proxy.
+    Boot(String),
+    /// The source address of a TCP connection.
+    Address(IpAddr),
+}
+
+impl Peer {
+    /// Whether nothing tells the two peers apart.
+    pub fn may_be(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Process(own), Self::Process(other)) => own.may_be(other),
+            _ => self == other,
+        }
+    }
+}
+
 /// Two servers may observe different attributes of one process, so compare clients with
 /// [`ClientId::may_be`], and not with `==`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum ClientId {
-    /// [`ClientId::Local`] without a label, as 0.1.0 stored it. `boot_id` ends in `/` and the pid
-    /// namespace. A `pid` or `start_time` of 0 is unknown.
-    Process { boot_id: String, pid: u32, start_time: u64 },
-    /// A TCP client, by its source address.
-    Remote { address: IpAddr, label: Option<String> },
-    /// A client on a Unix socket with the export `NAME@ID`. It outlives the connecting process,
-    /// which may be a proxy that serves only one connection.
-    Labeled {
-        boot_id: String,
-        label: String,
-        #[serde(default)]
-        last_process: ProcessHint,
-    },
-    /// A process on a Unix socket, with a plain name or the export `NAME:VOLUME_ID@ID`.
-    Local { process: ProcessId, label: Option<String> },
+pub struct ClientId {
+    pub name: ClientName,
+    pub peer: Peer,
 }
 
 impl ClientId {
-    pub fn get_label(&self) -> Option<&str> {
-        match self {
-            Self::Process { .. } => None,
-            Self::Labeled { label, .. } => Some(label),
-            Self::Remote { label, .. } | Self::Local { label, .. } => label.as_deref(),
-        }
+    pub fn is_plain(&self) -> bool {
+        self.name == ClientName::Plain
     }
 
-    /// Whether the export name had an `ID`, so that the client has one writing connection.
-    pub fn has_id(&self) -> bool {
-        self.get_label().is_some()
+    pub fn is_guest(&self) -> bool {
+        self.get_guest_name().is_some()
+    }
+
+    pub fn get_guest_name(&self) -> Option<&GuestName> {
+        if let ClientName::Guest(name) = &self.name { Some(name) } else { None }
+    }
+
+    /// Whether the export name ends in `name`. For the reason why `NAME@ID` counts, see [`Self::may_be`].
+    pub fn has_name(&self, name: &GuestName) -> bool {
+        self.name.get_id_and_suffix() == Some((&name.id, name.suffix))
     }
 
     /// Whether the client uses TCP, where a close or a write can arrive late.
     pub fn is_remote(&self) -> bool {
-        matches!(self, Self::Remote { .. })
+        matches!(self.peer, Peer::Address(_))
     }
 
-    /// Returns the process whose exit proves that the client is dead, if there is one.
-    pub fn get_process(&self) -> Option<ProcessId> {
-        match self {
-            Self::Local { process, .. } => Some(process.clone()),
-            Self::Process { boot_id, pid, start_time } => {
-                let (boot_id, namespace) = boot_id.split_once('/').unwrap_or((boot_id, ""));
-                let namespace = namespace.parse().unwrap_or_default();
-                Some(ProcessId {
-                    boot_id: boot_id.to_owned(),
-                    pidfs_inode: None,
-                    pid: (*pid != 0).then_some(NamespacedPid { namespace, number: *pid }),
-                    start_time: (*start_time != 0).then_some(*start_time),
-                    origin: Origin::Unknown,
-                })
-            }
-            Self::Remote { .. } | Self::Labeled { .. } => None,
-        }
-    }
-
-    pub(crate) fn get_origin(&self) -> Origin {
-        if let Self::Local { process, .. } = self { process.origin } else { Origin::Unknown }
-    }
-
-    /// Whether the client's exit ends its connections. The kernel's NBD client keeps a process's socket.
-    pub(crate) fn owns_its_socket(&self) -> bool {
-        self.get_origin() != Origin::Unknown
-    }
-
-    /// Whether a guest may migrate from `source` to this client.
-    pub(crate) fn may_be_target_of(&self, source: &Self) -> bool {
-        self.get_origin() != Origin::ColdStart && self.shares_id_with(source)
-    }
-
-    /// Whether no second process can have this identity.
-    pub(crate) fn is_one_process(&self) -> bool {
-        self.get_process().is_some_and(|it| it.pidfs_inode.is_some() || it.pid.is_some())
+    /// Returns the process whose exit proves that the client has ended, if there is one.
+    pub fn get_process(&self) -> Option<&ProcessId> {
+        if let Peer::Process(process) = &self.peer { Some(process) } else { None }
     }
 
     /// Returns the boot id of a client on a Unix socket.
-    pub fn get_boot_id(&self) -> Option<String> {
-        (!self.is_remote()).then(|| self.format_machine())
+    pub fn get_boot_id(&self) -> Option<&str> {
+        match &self.peer {
+            Peer::Process(ProcessId { boot_id, .. }) | Peer::Boot(boot_id) => Some(boot_id),
+            Peer::Address(_) => None,
+        }
+    }
+
+    /// Whether no second process can have this identity.
+    pub fn is_one_process(&self) -> bool {
+        self.get_process().is_some_and(|it| it.pidfs_inode.is_some() || it.pid.is_some())
     }
 
     /// Whether nothing tells the two clients apart. A fence on either applies to both.
+    ///
+    /// Over TCP, `NAME@ID` and `NAME:VOLUME_ID@ID` are one client, because a config of 0.2.0 does
+    /// not say which of them it has recorded.
     pub fn may_be(&self, other: &Self) -> bool {
-        self.get_label() == other.get_label()
-            && match (self, other) {
-                // Each status compares every connection with every recorded client, so no clone.
-                (Self::Local { process: own, .. }, Self::Local { process: other, .. }) => {
-                    own.may_be(other)
-                }
-                (Self::Remote { .. }, _) | (_, Self::Remote { .. }) => self == other,
-                _ => (self.get_process().zip(other.get_process()))
-                    .map_or(self == other, |(own, other)| own.may_be(&other)),
-            }
-    }
-
-    /// Whether `other` is a different client with the same `ID`, such as a migration's target or a
-    /// restarted guest.
-    pub fn shares_id_with(&self, other: &Self) -> bool {
-        self.has_id() && self.get_label() == other.get_label() && !self.may_be(other)
+        self.name.get_id_and_suffix() == other.name.get_id_and_suffix()
+            && self.peer.may_be(&other.peer)
     }
 
     /// Whether both clients have the same boot id, or the same source address.
     pub fn is_on_same_machine(&self, other: &Self) -> bool {
-        self.format_machine() == other.format_machine()
-    }
-
-    fn format_machine(&self) -> String {
-        match self {
-            Self::Remote { address, .. } => address.to_string(),
-            Self::Labeled { boot_id, .. }
-            | Self::Local { process: ProcessId { boot_id, .. }, .. } => boot_id.clone(),
-            Self::Process { boot_id, .. } => boot_id.split('/').next().unwrap_or_default().into(),
+        match self.get_boot_id() {
+            Some(boot_id) => other.get_boot_id() == Some(boot_id),
+            None => self.peer == other.peer,
         }
     }
 }
 
-/// `[ID@]ADDRESS`, `ID@BOOT_ID` or `[ID@]BOOT_ID/process[,KEY=VALUE...]`. It needs no shell quoting.
+/// `[ID[+N]@]ADDRESS`, `ID@BOOT_ID` or `[ID[+N]@]BOOT_ID/process[,KEY=VALUE...]`. It needs no shell quoting.
 impl fmt::Display for ClientId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(label) = self.get_label() {
-            write!(formatter, "{label}@")?;
+        match &self.name {
+            ClientName::Plain => {}
+            ClientName::Proxied(id) => write!(formatter, "{id}@")?,
+            ClientName::Guest(name) => write!(formatter, "{name}@")?,
         }
-        formatter.write_str(&self.format_machine())?;
-        let Some(process) = self.get_process() else { return Ok(()) };
-        formatter.write_str("/process")?;
+        let process = match &self.peer {
+            Peer::Address(address) => return address.fmt(formatter),
+            Peer::Boot(boot_id) => return formatter.write_str(boot_id),
+            Peer::Process(process) => process,
+        };
+        write!(formatter, "{}/process", process.boot_id)?;
         let attributes = [
             ("pid", process.pid.map(|pid| pid.number.into())),
             ("ns", process.pid.map(|pid| pid.namespace)),
@@ -162,22 +186,23 @@ impl FromStr for ClientId {
 }
 
 fn parse_client(text: &str) -> Option<ClientId> {
-    let (label, location) = match text.split_once('@') {
-        Some((label, location)) => (Some(validate_name(label).ok().map(|()| label)?), location),
+    let (guest, location) = match text.split_once('@') {
+        Some((name, location)) => (Some(name.parse::<GuestName>().ok()?), location),
         None => (None, text),
     };
-    let label = label.map(str::to_owned);
-    if let Ok(address) = location.parse() {
-        return Some(ClientId::Remote { address, label });
-    }
-    let Some((boot_id, attributes)) = location.split_once("/process") else {
-        validate_name(location).ok()?;
-        return Some(ClientId::Labeled {
-            boot_id: location.to_owned(),
-            label: label?,
-            last_process: ProcessHint::default(),
-        });
+    let peer = match (location.parse(), location.split_once("/process")) {
+        (Ok(address), _) => Peer::Address(address),
+        (_, Some((boot_id, attributes))) => Peer::Process(parse_process(boot_id, attributes)?),
+        _ => {
+            validate_name(location).ok()?;
+            let name = ClientName::Proxied(guest.filter(|it| it.suffix == 0)?.id);
+            return Some(ClientId { name, peer: Peer::Boot(location.to_owned()) });
+        }
     };
+    Some(ClientId { name: guest.map_or(ClientName::Plain, ClientName::Guest), peer })
+}
+
+fn parse_process(boot_id: &str, attributes: &str) -> Option<ProcessId> {
     let mut attributes = attributes.split(',').peekable();
     attributes.next_if_eq(&"")?;
     let mut take_value = |key: &str| {
@@ -191,14 +216,8 @@ fn parse_client(text: &str) -> Option<ClientId> {
         None => None,
     };
     let (start_time, pidfs_inode) = (take_value("start"), take_value("inode"));
-    let process = ProcessId {
-        boot_id: boot_id.to_owned(),
-        pidfs_inode,
-        pid,
-        start_time,
-        origin: Origin::Unknown,
-    };
-    attributes.next().is_none().then_some(ClientId::Local { process, label })
+    let process = ProcessId { boot_id: boot_id.to_owned(), pidfs_inode, pid, start_time };
+    attributes.next().is_none().then_some(process)
 }
 
 /// The number that a process has in one pid namespace.
@@ -207,46 +226,6 @@ pub struct NamespacedPid {
     /// The inode number of the namespace. It is reused only once all its processes have exited.
     pub namespace: u64,
     pub number: u32,
-}
-
-/// The process behind a connection of a [`ClientId::Labeled`]. It is no part of the identity, so all
-/// hints are equal.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ProcessHint(pub Option<Box<ProcessId>>);
-
-impl PartialEq for ProcessHint {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
-impl Eq for ProcessHint {}
-
-impl PartialOrd for ProcessHint {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl Ord for ProcessHint {
-    fn cmp(&self, _: &Self) -> Ordering {
-        Ordering::Equal
-    }
-}
-
-impl hash::Hash for ProcessHint {
-    fn hash<H: hash::Hasher>(&self, _: &mut H) {}
-}
-
-/// Where a process has its guest from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Origin {
-    #[default]
-    Unknown,
-    /// It was started as the target of a migration.
-    Migration,
-    /// It cannot be the target of a migration.
-    ColdStart,
 }
 
 /// What a server could observe of a process. Each attribute is true of the process itself, so a
@@ -260,9 +239,6 @@ pub struct ProcessId {
     pub pid: Option<NamespacedPid>,
     /// Clock ticks from the boot to the start of the process.
     pub start_time: Option<u64>,
-    /// Never compared.
-    #[serde(default)]
-    pub origin: Origin,
 }
 
 impl ProcessId {
@@ -324,30 +300,20 @@ mod tests {
         for text in [
             "192.0.2.1",
             "vm@2001:db8::1",
+            "vm+7@192.0.2.1",
             "vm@boot",
             "boot/process",
-            "vm@boot/process,inode=4",
+            "vm+1@boot/process,inode=4",
             "vm@boot/process,pid=1,ns=2,start=3,inode=4",
         ] {
             assert_eq!(parse(text).to_string(), text);
         }
-        for text in
-            ["", "vm", "@boot", "vm@", "b/processes", "b/process,pid=1", "b/process,start=x"]
-        {
+        for text in ["", "vm", "@boot", "vm@", "vm+1@boot", "vm++1@::1", "vm+@::1", "b/processes"] {
             assert!(text.parse::<ClientId>().is_err(), "{text}");
         }
-    }
-
-    #[test]
-    fn clients_stored_by_0_1_0_match_their_processes() {
-        let json = r#"[{"Process":{"boot_id":"boot/2","pid":1,"start_time":3}},
-            {"Remote":{"address":"192.0.2.1","label":"vm"}},
-            {"Labeled":{"boot_id":"boot","label":"vm"}}]"#;
-        let [process, remote, labeled]: [ClientId; 3] = serde_json::from_str(json).unwrap();
-        assert!(process.may_be(&parse("boot/process,pid=1,ns=2,start=3,inode=4")));
-        assert!(process.may_be(&parse(&process.to_string())));
-        assert!(!process.may_be(&parse("boot/process,pid=5,ns=2,start=3,inode=6")));
-        assert_eq!([remote, labeled], [parse("vm@192.0.2.1"), parse("vm@boot")]);
+        for text in ["b/process,pid=1", "b/process,start=x"] {
+            assert!(text.parse::<ClientId>().is_err(), "{text}");
+        }
     }
 
     #[test]
@@ -355,23 +321,20 @@ mod tests {
         let client = parse("vm@boot/process,pid=1,ns=2,start=3,inode=4");
         assert_eq!(client, parse("vm@boot/process,inode=4"));
         for same in ["vm@boot/process", "vm@boot/process,pid=9,ns=8,start=3"] {
-            assert!(client.may_be(&parse(same)) && !client.shares_id_with(&parse(same)), "{same}");
+            assert!(client.may_be(&parse(same)), "{same}");
         }
         for other in [
             "vm@boot/process,pid=1,ns=2,start=3,inode=5",
             "vm@boot/process,pid=1,ns=2,start=9",
             "vm@boot/process,pid=9,ns=2",
             "vm@other/process,inode=4",
+            "vm+1@boot/process,inode=4",
+            "db@boot/process,inode=4",
             "vm@boot",
         ] {
-            assert!(
-                !client.may_be(&parse(other)) && client.shares_id_with(&parse(other)),
-                "{other}"
-            );
+            assert!(!client.may_be(&parse(other)), "{other}");
         }
-        let other_id = parse("db@boot/process,inode=4");
-        assert!(!client.may_be(&other_id) && !client.shares_id_with(&other_id));
-        assert!(client.is_on_same_machine(&other_id));
+        assert!(client.is_on_same_machine(&parse("db@boot")));
         assert!(!client.is_on_same_machine(&parse("vm@other")));
     }
 }

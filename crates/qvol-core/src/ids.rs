@@ -132,7 +132,7 @@ pub struct ConfigVersion {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct AttachmentId {
+pub struct SessionId {
     pub frontend: NodeId,
     pub incarnation: Incarnation,
     pub counter: u64,

@@ -47,12 +47,12 @@ pub use client::{
     ClientCheck, ClientState, CloseKind, ConnectionId, IoError, IoReply, IoRequest, OpenError,
     OpenedVolume, Segment,
 };
-pub use client_id::{ClientId, NamespacedPid, Origin, ProcessHint, ProcessId};
+pub use client_id::{ClientId, ClientName, GuestName, NamespacedPid, Peer, ProcessId};
 pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarget};
 pub use gateway::{Event, Gateway, GatewayOptions, Role};
 pub use ids::{
-    AttachmentId, ClusterId, CommandId, ConfigVersion, DiskId, Epoch, Incarnation, LogIndex,
-    MAX_COUNTER, MachineId, NodeId, ReplicaId, VolumeId,
+    ClusterId, CommandId, ConfigVersion, DiskId, Epoch, Incarnation, LogIndex, MAX_COUNTER,
+    MachineId, NodeId, ReplicaId, SessionId, VolumeId,
 };
 pub use incident::{Incident, IncidentKind};
 pub use marker::{DiskEvidence, DiskMarker, MarkerState, WalIdentity};
@@ -81,13 +81,13 @@ pub use protocol::replica::{
 };
 pub use protocol::rollbacks::RollbackEvidence;
 pub use protocol::session::{
-    AbsentClients, AttachmentReport, ConnectedClient, ControllerMessage, FrontendMessage, ReadKind,
-    SessionAddress, SessionStatus, Write, WriterStatus,
+    ClientStates, ConnectedClient, ControllerMessage, FrontendMessage, ReadKind, SessionAddress,
+    SessionReport, SessionStatus, Write,
 };
 pub use protocol::updates::{GatewayUpdate, ShardUpdate};
 pub use protocol::writer::{
-    Claim, ClientFloor, ConnectionNumber, Departure, Exemption, Fence, FenceKind, MAX_FENCE_COUNT,
-    MissedWriters, Reader, Writer,
+    Access, ClientRecord, ConnectionNumber, Departure, Grant, MAX_CLIENT_COUNT, MAX_FENCE_COUNT,
+    NumberedConnection, Refusal, Successor, WriterState, WritingGroup,
 };
 pub use selector::VolumeSelector;
 pub use settings::{ResyncLimits, Settings};
@@ -104,4 +104,3 @@ pub use storage::{
 pub use witness::{DiskHistory, DiskPosition};
 
 use block::{MAX_VOLUME_BLOCKS, get_covering_blocks, is_overlapping, is_valid_range};
-use protocol::writer::MAX_CLIENT_COUNT;

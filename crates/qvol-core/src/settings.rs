@@ -10,9 +10,7 @@ pub struct Settings {
     /// A controller that reports no progress for this long is replaced. While its reports come late,
     /// it gets up to three times as long.
     pub failure_timeout: Duration,
-    /// Another client can displace a writer that has had no answering connection for this long.
-    pub writer_timeout: Duration,
-    /// A write that has waited this long for another writer fails with EPERM.
+    /// A write or a guest's handshake that has waited this long for another writer is refused.
     pub writer_wait: Duration,
     /// A member that is unreachable, full or skipped for this long is replaced.
     pub replace_delay: Duration,
@@ -30,7 +28,6 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             failure_timeout: Duration::from_secs(1),
-            writer_timeout: Duration::from_secs(3),
             writer_wait: Duration::from_secs(20),
             replace_delay: Duration::from_secs(600),
             third_copy_delay: Duration::from_millis(50),

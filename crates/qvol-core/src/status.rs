@@ -1,6 +1,6 @@
 //! What a node reports about itself, from completed I/O and without the store.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,9 @@ pub struct VolumeStatus {
     /// The frontends that have the volume open.
     pub frontends: Vec<NodeId>,
     pub connected_clients: Vec<ClientId>,
+    /// A plain TCP connection from here was recently closed at a write, because another connection
+    /// had written. Connections that write together need a `+TAG`.
+    pub untagged_writer: Option<IpAddr>,
     /// Reads that failed, under this controller, because every copy was corrupt.
     pub failed_read_count: u64,
     /// Under this controller. `None` without requests, or a while after the last client has left.

@@ -24,7 +24,7 @@ impl Gateway {
             _ => None,
         };
         match message {
-            Message::ToFrontend(address, message) if address.attachment.frontend == context.id => {
+            Message::ToFrontend(address, message) if address.session.frontend == context.id => {
                 if let ControllerMessage::Status(status) = &message {
                     context.routes.record_session_config(&status.config, context.now);
                 }
@@ -70,7 +70,7 @@ impl Gateway {
             Message::ToController(address, message) => {
                 self.handle_frontend_message(from, address, message)
             }
-            Message::ToFrontend(address, _) => context.send(address.attachment.frontend, message),
+            Message::ToFrontend(address, _) => context.send(address.session.frontend, message),
             Message::TakeOver(config) => self.handle_takeover_request(from, config),
 
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, &heartbeat),
@@ -161,7 +161,7 @@ impl Gateway {
         message: FrontendMessage,
     ) {
         let context = &mut self.context;
-        let is_relayed = from != address.attachment.frontend;
+        let is_relayed = from != address.session.frontend;
         let is_known_host = |node| context.directory.get_catalog().hosts.contains_key(&node);
         if is_relayed && !is_known_host(from) {
             return;
@@ -183,7 +183,7 @@ impl Gateway {
             _ => {
                 context.counters.stale_requests_rejected +=
                     u64::from(matches!(message, FrontendMessage::Write { .. }));
-                if matches!(message, FrontendMessage::Report(_)) {
+                if matches!(message, FrontendMessage::Report { .. }) {
                     self.send_location(from, address.volume);
                 }
             }

@@ -15,8 +15,8 @@ use crate::{
 
 pub const VOLUME: VolumeId = VolumeId(1);
 pub const HOST_COUNT: usize = 4;
-const WRITER: AttachmentId =
-    AttachmentId { frontend: NodeId(99), incarnation: Incarnation(1), counter: 1 };
+const WRITER: SessionId =
+    SessionId { frontend: NodeId(99), incarnation: Incarnation(1), counter: 1 };
 
 pub type Request = (ReplicaAddress, ReplicaRequest);
 

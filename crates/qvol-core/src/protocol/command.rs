@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, CommandId, ConfigVersion, Epoch, Incarnation, LimitsChange, LogIndex, NodeId,
-    ReplicaId, VolumeConfig, VolumeId,
+    ClientId, CommandId, ConfigVersion, Epoch, GuestName, Incarnation, LimitsChange, LogIndex,
+    NodeId, ReplicaId, VolumeConfig, VolumeId,
 };
 
 /// Takes effect only as the config that directly follows `expected_version`.
@@ -22,13 +22,18 @@ pub enum CommandAction {
     Delete(DeleteCondition),
     /// The first half of a forced delete.
     FenceWriter,
-    /// Fences the writer, and gives the role to `client`, whose fence ends. Without `client`, that is
-    /// the sole fenced client connected to the frontend `to`. If there is none, the writer stays if it
-    /// is there, and otherwise the role is reserved for `to` for a while.
+    /// Revokes every guest, fences the tools that hold the role, and frees it.
     Handover {
-        to: Option<NodeId>,
-        client: Option<ClientId>,
+        /// Random, made by the caller.
+        guest_id: String,
     },
+    /// Declares the destination that [`crate::WriterState::plan_migration`] returns for the
+    /// expected config.
+    Migrate {
+        source: GuestName,
+    },
+    /// Fences the successor.
+    CancelMigration,
     /// Ends the fences of clients that the operator knows to be dead.
     Unfence(Vec<ClientId>),
     SetLimits(LimitsChange),

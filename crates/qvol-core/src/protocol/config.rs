@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BLOCK_SIZE, ConfigVersion, ConnectionNumber, Epoch, EpochArchive, EpochHistory, Fence,
-    LogIndex, NodeId, ReplicaId, Slot, VolumeId, VolumeLimits, Writer,
+    BLOCK_SIZE, ConfigVersion, Epoch, EpochArchive, EpochHistory, LogIndex, NodeId, ReplicaId,
+    Slot, VolumeId, VolumeLimits, WriterState,
 };
 
 /// The number of voters that a volume has, and returns to after `qvol volume recover`.
@@ -89,20 +89,8 @@ pub struct VolumeConfig {
     pub is_automatic_replacement: bool,
     /// These are not members: they have no vote and get no writes.
     pub retained: Vec<RetainedReplica>,
-    pub writer: Option<Writer>,
-    /// Counts changes of `writer` and `fenced_clients`; frontends compare and swap on it.
-    pub writer_generation: u64,
-    #[serde(serialize_with = "crate::protocol::writer::serialize_fences")]
-    #[serde(deserialize_with = "crate::protocol::writer::deserialize_fences")]
-    pub fenced_clients: Vec<Fence>,
-    /// No connection at or below this number writes, except the writer's.
-    #[serde(default)]
-    pub connection_floor: ConnectionNumber,
-    #[serde(default)]
-    pub client_floors: Vec<crate::ClientFloor>,
-    /// Some of the clients that do not write. Each refuses a delete that is not forced.
-    #[serde(default)]
-    pub readers: Vec<crate::Reader>,
+    #[serde(rename = "writer_state")]
+    pub writer: WriterState,
     pub epoch_history: EpochHistory,
     #[serde(default)]
     pub epoch_archives: Vec<EpochArchive>,
@@ -116,9 +104,6 @@ pub struct VolumeConfig {
     pub is_deleted: bool,
     /// The volume that `qvol volume recover` made this one from.
     pub recovered_from: Option<VolumeId>,
-    /// The `writer_generation` of `recovered_from` whose clients are fenced here.
-    #[serde(default)]
-    pub recovered_writer_generation: Option<u64>,
     /// The other members of `recovered_from`. They keep their data, and may regain a majority.
     #[serde(default)]
     pub former_members: Vec<Member>,

@@ -121,13 +121,14 @@ impl Message {
             | Self::FromReplica(_, Reply::PreVote { .. } | Reply::Report(_) | Reply::NeedsLease)
             | Self::ToController(
                 _,
-                FrontendMessage::Report(_) | FrontendMessage::AbsentClients(_),
+                FrontendMessage::Report { .. } | FrontendMessage::ClientStates(_),
             )
             | Self::ToFrontend(
                 _,
                 ControllerMessage::Status(_)
                 | ControllerMessage::Numbered { .. }
-                | ControllerMessage::CheckClients(_),
+                | ControllerMessage::Refused { .. }
+                | ControllerMessage::CheckClients { .. },
             ) => Channel::Control,
             Self::ToReplica(..)
             | Self::FromReplica(..)

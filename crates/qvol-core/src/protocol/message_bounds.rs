@@ -1,9 +1,8 @@
 //! Checks the counters in a peer's message once, so that no role's arithmetic on them overflows.
 
 use crate::{
-    AttachmentReport, ClientId, ControllerMessage, Credit, FrontendMessage, HostCall,
-    MAX_CLIENT_COUNT, MAX_COUNTER, Message, NameAnswer, ProcessHint, ReplicaReply, ReplicaRequest,
-    VolumeConfig,
+    ClientId, ControllerMessage, Credit, FrontendMessage, HostCall, MAX_CLIENT_COUNT, MAX_COUNTER,
+    Message, NameAnswer, ProcessHint, ReplicaReply, ReplicaRequest, SessionReport, VolumeConfig,
 };
 
 impl Message {
@@ -40,7 +39,7 @@ impl Message {
 }
 
 /// A report's clients can enter the config, which every member stores.
-fn is_bounded(report: &AttachmentReport) -> bool {
+fn is_bounded(report: &SessionReport) -> bool {
     const MAX_TEXT_BYTES: usize = 128;
     let is_short = |client: &ClientId| {
         let boot_id = match client {
@@ -55,7 +54,7 @@ fn is_bounded(report: &AttachmentReport) -> bool {
         };
         boot_id.len().max(client.get_label().map_or(0, str::len)) <= MAX_TEXT_BYTES
     };
-    let AttachmentReport { clients, unnumbered_connections, departures, claims, .. } = report;
+    let SessionReport { clients, unnumbered_connections, departures, claims, .. } = report;
     let lengths = [clients.len(), unnumbered_connections.len(), departures.len(), claims.len()];
     lengths.iter().all(|length| *length <= MAX_CLIENT_COUNT)
         && clients.iter().all(|connected| is_short(&connected.client))

@@ -1,42 +1,51 @@
 //! Messages between a frontend and a controller.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttachmentId, Claim, ClientId, ClientState, ConnectionNumber, Departure, Epoch, Incarnation,
-    IoError, IoReply, LogIndex, MachineId, NodeId, Operation, Patch, RequestShare, VolumeConfig,
-    VolumeId,
+    ClientId, ClientState, ConnectionNumber, Departure, Epoch, Incarnation, IoError, IoReply,
+    MachineId, NodeId, NumberedConnection, Operation, Patch, Refusal, RequestShare, SessionId,
+    VolumeConfig, VolumeId,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SessionAddress {
     pub volume: VolumeId,
     pub epoch: Epoch,
-    pub attachment: AttachmentId,
-    /// Of the newest config that the sender has. A claim takes effect only under this one.
+    pub session: SessionId,
+    /// Of the newest config that the sender has. Admissions, claims and departures take effect only
+    /// under this one.
     pub writer_generation: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FrontendMessage {
-    /// The attachment's repeated state. Answered by [`ControllerMessage::Status`].
-    Report(Arc<AttachmentReport>),
-    /// Answers [`ControllerMessage::CheckClients`].
-    AbsentClients(AbsentClients),
+    /// The session's repeated state. Answered by [`ControllerMessage::Status`].
+    Report {
+        /// Rises with each change of `report`, so that an overtaken one is ignored.
+        sequence: u64,
+        report: Arc<SessionReport>,
+    },
+    ClientStates(ClientStates),
     Read {
         number: u64,
         kind: ReadKind,
         offset: u64,
         length: u64,
         is_retry: bool,
-        /// Identifies the client within the attachment.
+        /// Identifies the client within the session.
         flow: u64,
         share: RequestShare,
     },
     /// `watermark` is the lowest unanswered write number.
-    Write { number: u64, watermark: u64, write: Write, share: RequestShare },
+    Write {
+        number: u64,
+        watermark: u64,
+        write: Write,
+        share: RequestShare,
+    },
     /// Asks about a request that has had no answer. A repetition would add its data to the queue in
     /// which the request or its reply may be waiting. See `journal/overload.md`.
     Check {
@@ -59,73 +68,71 @@ pub enum Write {
     Patch(Patch),
 }
 
+/// Each list has at most [`crate::MAX_CLIENT_COUNT`] items.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct AttachmentReport {
+pub struct SessionReport {
     pub preferred_controller: Option<NodeId>,
     pub machine: MachineId,
-    /// Empty once the attachment is closed.
+    /// Those in their handshake too. Empty once the session is closed.
     pub clients: Vec<ConnectedClient>,
-    /// A token for each handshake that waits for [`ControllerMessage::Numbered`].
+    /// A token for each connection that waits for [`ControllerMessage::Numbered`].
     pub unnumbered_connections: Vec<u64>,
+    /// Guests' handshakes. Each waits for [`crate::WriterState::has_connection`], or a refusal.
+    pub admissions: Vec<NumberedConnection>,
+    /// Connections with a waiting write. Each waits for [`crate::Access::Write`], or a refusal.
+    pub claims: Vec<NumberedConnection>,
+    /// Each is repeated while [`crate::WriterState::is_changed_by`] holds.
     pub departures: Vec<Departure>,
-    pub claims: Vec<Claim>,
-    pub missed_writers: Option<crate::MissedWriters>,
-    /// A connection that holds the role is open, and not silent.
-    pub has_writing_connection: bool,
     /// The frontend is about to exit, which ends the connections and not their clients.
     pub is_stopping: bool,
 }
 
-/// The checked clients that have no connection to a frontend.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct AbsentClients {
-    /// Of that frontend. A connection to another incarnation may have ended without its client.
-    pub incarnation: Incarnation,
-    pub machine: MachineId,
-    pub states: Vec<(ClientId, ClientState)>,
-}
-
-impl AttachmentReport {
+impl SessionReport {
     pub(crate) fn has_requests(&self) -> bool {
         !(self.unnumbered_connections.is_empty()
-            && self.departures.is_empty()
-            && self.claims.is_empty())
+            && self.admissions.is_empty()
+            && self.claims.is_empty()
+            && self.departures.is_empty())
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ConnectedClient {
     pub client: ClientId,
-    /// Its kernel has answered on none of its connections for `writer_timeout`.
-    pub is_silent: bool,
-    /// It has stayed for a while, or has an ID and has read. So it is no tool such as `nbdinfo`.
-    pub needs_record: bool,
-    /// Its write has waited for the role in vain, so it is no target of a migration.
-    pub was_refused: bool,
+    /// The highest number among its connections that have finished their handshake.
     pub last_connection: Option<ConnectionNumber>,
 }
 
-impl ConnectedClient {
-    pub fn new(client: ClientId) -> Self {
-        Self {
-            client,
-            is_silent: false,
-            needs_record: false,
-            was_refused: false,
-            last_connection: None,
-        }
-    }
+/// A frontend's answer to [`ControllerMessage::CheckClients`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClientStates {
+    /// Copied from the question.
+    pub asked_at: Duration,
+    pub incarnation: Incarnation,
+    pub machine: MachineId,
+    /// Omits a client whose departure or last writes have yet to take effect.
+    pub states: Vec<(ClientId, ClientState)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ControllerMessage {
     Status(SessionStatus),
+    /// A tool gets its number only once the config records its session as a reader.
     Numbered {
         token: u64,
         number: ConnectionNumber,
     },
-    /// Asks which of these clients are dead. The attachment need not exist any more.
-    CheckClients(Arc<[ClientId]>),
+    /// Answers an admission or a claim.
+    Refused {
+        connection: ConnectionNumber,
+        refusal: Refusal,
+    },
+    /// Asks whether recorded clients have ended. The session need not exist any more.
+    CheckClients {
+        /// On the controller's clock.
+        asked_at: Duration,
+        clients: Arc<[ClientId]>,
+    },
     Reply {
         number: u64,
         result: Result<IoReply, IoError>,
@@ -143,15 +150,6 @@ pub struct SessionStatus {
     pub config: Arc<VolumeConfig>,
     /// The frontend's preferred node may take over.
     pub is_invitation: bool,
-    pub writer: WriterStatus,
-}
-
-/// What the config does not say about the writer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct WriterStatus {
-    pub commit_index: LogIndex,
-    /// Another frontend than the receiver has a connection with the writer's identity.
-    pub is_writer_connected_elsewhere: bool,
 }
 
 impl Write {

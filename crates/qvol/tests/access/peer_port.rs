@@ -81,13 +81,13 @@ fn a_frontend_cannot_use_the_session_of_another() {
         last_process: Default::default(),
     };
     let clients = vec![ConnectedClient::new(client)];
-    let report = Arc::new(AttachmentReport { clients, ..AttachmentReport::default() });
+    let report = Arc::new(SessionReport { clients, ..SessionReport::default() });
     // Directly and through each relay, and last under its own id, which must work.
     wait_until("the frontend has a session", || {
         for node in &ALL_NODES[..3] {
             for id in [other_id, own_id] {
                 let attachment =
-                    AttachmentId { frontend: id, incarnation: Incarnation(1), counter: 1 };
+                    SessionId { frontend: id, incarnation: Incarnation(1), counter: 1 };
                 let address = SessionAddress {
                     volume: config.volume,
                     epoch: config.version.epoch,

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 
 use super::meter::Receipt;
 use crate::{
-    AttachmentId, FrontendMessage, SessionAddress, VolumeLimits, Weight, flow::Scheduler,
+    FrontendMessage, SessionAddress, SessionId, VolumeLimits, Weight, flow::Scheduler,
     timing::RETRANSMIT_INTERVAL,
 };
 
@@ -61,8 +61,8 @@ pub(super) struct ReceivedRequest {
 }
 
 impl ReceivedRequest {
-    fn get_key(&self) -> (AttachmentId, u64) {
-        (self.address.attachment, self.number)
+    fn get_key(&self) -> (SessionId, u64) {
+        (self.address.session, self.number)
     }
 
     /// Returns the microseconds in which `buckets` earn the request's costs, plus one.
@@ -90,12 +90,12 @@ pub(super) struct Limiter {
     refilled_at: Duration,
     /// Each attachment's reads, and its writes (`None`), get equal shares, so that none waits for the
     /// backlog of another. Its reading clients divide their share equally.
-    queue: Scheduler<(AttachmentId, Option<u64>), ReceivedRequest>,
+    queue: Scheduler<(SessionId, Option<u64>), ReceivedRequest>,
     /// The highest factor in the costs of each attachment's queued reads, if it is above 2.
-    max_reader_counts: BTreeMap<AttachmentId, u64>,
+    max_reader_counts: BTreeMap<SessionId, u64>,
     /// When the frontend last sent or checked each queued request, and the highest
     /// `writer_generation` under which it sent it.
-    heard_at: BTreeMap<(AttachmentId, u64), (Duration, u64)>,
+    heard_at: BTreeMap<(SessionId, u64), (Duration, u64)>,
     throttled_time: Duration,
 }
 
@@ -104,7 +104,7 @@ impl Limiter {
         !self.queue.is_empty()
     }
 
-    pub fn has_writes(&self, attachment: AttachmentId) -> bool {
+    pub fn has_writes(&self, attachment: SessionId) -> bool {
         self.queue.get_backlog((attachment, None)).item_count > 0
     }
 
@@ -141,7 +141,7 @@ impl Limiter {
             FrontendMessage::Read { flow, .. } => Some(flow),
             _ => None,
         };
-        let (flow, key) = ((request.address.attachment, client), request.get_key());
+        let (flow, key) = ((request.address.session, client), request.get_key());
         let generation = request.address.writer_generation;
         if let Some(queued) = self.heard_at.get_mut(&key) {
             *queued = (now, generation.max(queued.1));
@@ -166,8 +166,8 @@ impl Limiter {
 
     fn list_readers(
         &self,
-        attachment: AttachmentId,
-    ) -> impl Iterator<Item = (AttachmentId, Option<u64>)> {
+        attachment: SessionId,
+    ) -> impl Iterator<Item = (SessionId, Option<u64>)> {
         self.queue.list_backlogged((attachment, Some(0))..=(attachment, Some(u64::MAX)))
     }
 
@@ -213,7 +213,7 @@ impl Limiter {
     }
 
     /// Returns whether the request with this attachment and number is queued.
-    pub fn record_check(&mut self, now: Duration, key: (AttachmentId, u64)) -> bool {
+    pub fn record_check(&mut self, now: Duration, key: (SessionId, u64)) -> bool {
         self.heard_at.get_mut(&key).map(|(heard_at, _)| *heard_at = now).is_some()
     }
 
@@ -221,7 +221,7 @@ impl Limiter {
     pub fn take_request(
         &mut self,
         now: Duration,
-        key: (AttachmentId, u64),
+        key: (SessionId, u64),
     ) -> Option<ReceivedRequest> {
         self.heard_at.remove(&key)?;
         self.advance_time(now);

@@ -38,9 +38,9 @@ use self::{
     writes::Writes,
 };
 use crate::{
-    AttachmentId, AttachmentReport, Channel, ControllerMessage, Epoch, FrontendMessage, IoError,
-    IoReply, Location, Member, NodeId, QueryResult, ReadKind, ReplicaReply, SessionAddress,
-    VolumeCall, VolumeConfig, VolumeState, VolumeStatus,
+    Channel, ControllerMessage, Epoch, FrontendMessage, IoError, IoReply, Location, Member, NodeId,
+    QueryResult, ReadKind, ReplicaReply, SessionAddress, SessionId, SessionReport, VolumeCall,
+    VolumeConfig, VolumeState, VolumeStatus,
     context::{Context, Timer},
     flow::Exchange,
     gateway::candidate::Takeover,
@@ -295,7 +295,7 @@ impl Controller {
         address: SessionAddress,
         message: FrontendMessage,
     ) {
-        let (group, attachment) = (self.replication.get_group(), address.attachment);
+        let (group, attachment) = (self.replication.get_group(), address.session);
         match message {
             FrontendMessage::AbsentClients(_)
                 if self.sessions.is_outdated_relay(context.now, attachment.frontend, from) => {}
@@ -345,7 +345,7 @@ impl Controller {
             && match request.message {
                 FrontendMessage::Read { kind, is_retry, .. } => {
                     kind == ReadKind::Data
-                        && !(is_retry && self.reads.is_pending(address.attachment, number))
+                        && !(is_retry && self.reads.is_pending(address.session, number))
                 }
                 _ => self.writes.is_new(self.replication.get_group(), address, number),
             }
@@ -359,7 +359,7 @@ impl Controller {
         is_cancelled: bool,
     ) {
         let ReceivedRequest { address, number, receipt, message } = request;
-        let (group, attachment) = (self.replication.get_group(), address.attachment);
+        let (group, attachment) = (self.replication.get_group(), address.session);
         match message {
             FrontendMessage::Write { watermark, write, .. } => {
                 if self.writes.accept_write(context, group, address, number, watermark, receipt) {
@@ -400,9 +400,9 @@ impl Controller {
         &mut self,
         context: &mut Context,
         address: SessionAddress,
-        report: &Arc<AttachmentReport>,
+        report: &Arc<SessionReport>,
     ) {
-        let (config, attachment) = (self.replication.get_config(), address.attachment);
+        let (config, attachment) = (self.replication.get_config(), address.session);
         if self.sessions.record_report(attachment, report) {
             self.role.expedite_checks(context.now);
         }
@@ -448,7 +448,7 @@ impl Controller {
     }
 
     /// Whether `attachment` belongs to another start of the writer's frontend.
-    fn is_writer_restarted(&self, attachment: AttachmentId) -> bool {
+    fn is_writer_restarted(&self, attachment: SessionId) -> bool {
         self.get_config().writer.as_ref().is_some_and(|writer| {
             writer.attachment.frontend == attachment.frontend
                 && writer.attachment.incarnation != attachment.incarnation
@@ -478,7 +478,7 @@ impl Controller {
         }
     }
 
-    fn send_status(&mut self, context: &mut Context, attachment: AttachmentId) {
+    fn send_status(&mut self, context: &mut Context, attachment: SessionId) {
         // Its handshakes must wait for the writes of its predecessor's connections.
         if self.is_writer_restarted(attachment) && self.is_writing() {
             return;

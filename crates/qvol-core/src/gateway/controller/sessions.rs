@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::replication::{Follower, Group, Replication};
 use crate::{
-    AttachmentId, AttachmentReport, ClientId, ConnectedClient, ControllerMessage, Epoch, Location,
-    MachineId, Message, NodeId, SessionAddress, SessionStatus, WriterStatus,
+    ClientId, ConnectedClient, ControllerMessage, Epoch, Location, MachineId, Message, NodeId,
+    SessionAddress, SessionId, SessionReport, SessionStatus, WriterStatus,
     context::Context,
     flow::Exchange,
     gateway::rendezvous::list_rendezvous_hosts,
@@ -31,7 +31,7 @@ fn has_paused_recently(context: &Context, group: &Group, node: NodeId) -> bool {
     delay > Some(min_delay + context.settings.failure_timeout / 8)
 }
 
-fn build_message(group: &Group, attachment: AttachmentId, message: ControllerMessage) -> Message {
+fn build_message(group: &Group, attachment: SessionId, message: ControllerMessage) -> Message {
     let config = group.get_config();
     let address = SessionAddress {
         volume: config.volume,
@@ -46,7 +46,7 @@ fn build_message(group: &Group, attachment: AttachmentId, message: ControllerMes
 struct Session {
     /// The frontend itself, or the member that relays for it.
     next_hop: NodeId,
-    report: Arc<AttachmentReport>,
+    report: Arc<SessionReport>,
     opened_at: Duration,
     heard_at: Duration,
 }
@@ -59,7 +59,7 @@ impl Session {
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Sessions {
-    sessions: BTreeMap<AttachmentId, Session>,
+    sessions: BTreeMap<SessionId, Session>,
     /// The node of the previous controller, if there was one.
     predecessor: Option<NodeId>,
     started_at: Duration,
@@ -82,12 +82,7 @@ impl Sessions {
     }
 
     /// Returns false if there is no room for the session.
-    pub fn record_message(
-        &mut self,
-        attachment: AttachmentId,
-        from: NodeId,
-        now: Duration,
-    ) -> bool {
+    pub fn record_message(&mut self, attachment: SessionId, from: NodeId, now: Duration) -> bool {
         if self.sessions.len() >= MAX_SESSION_COUNT && !self.contains(attachment) {
             return false;
         }
@@ -102,28 +97,24 @@ impl Sessions {
     }
 
     /// Returns whether the clients or the claims have changed.
-    pub fn record_report(
-        &mut self,
-        attachment: AttachmentId,
-        report: &Arc<AttachmentReport>,
-    ) -> bool {
+    pub fn record_report(&mut self, attachment: SessionId, report: &Arc<SessionReport>) -> bool {
         self.sessions.get_mut(&attachment).is_some_and(|session| {
             let old = std::mem::replace(&mut session.report, report.clone());
             old.clients != report.clients || old.claims != report.claims
         })
     }
 
-    pub fn contains(&self, attachment: AttachmentId) -> bool {
+    pub fn contains(&self, attachment: SessionId) -> bool {
         self.sessions.contains_key(&attachment)
     }
 
-    pub fn get_age(&self, context: &Context, attachment: AttachmentId) -> Duration {
+    pub fn get_age(&self, context: &Context, attachment: SessionId) -> Duration {
         self.sessions
             .get(&attachment)
             .map_or(Duration::ZERO, |it| context.get_elapsed(it.opened_at))
     }
 
-    pub fn has_claim(&self, attachment: AttachmentId) -> bool {
+    pub fn has_claim(&self, attachment: SessionId) -> bool {
         self.sessions.get(&attachment).is_some_and(|session| !session.report.claims.is_empty())
     }
 
@@ -135,11 +126,11 @@ impl Sessions {
         self.list_open().next().is_some()
     }
 
-    fn list_open(&self) -> impl Iterator<Item = AttachmentId> {
+    fn list_open(&self) -> impl Iterator<Item = SessionId> {
         self.sessions.iter().filter(|(_, session)| session.is_open()).map(|(id, _)| *id)
     }
 
-    pub fn list_reports(&self) -> impl Iterator<Item = (AttachmentId, &AttachmentReport)> + Clone {
+    pub fn list_reports(&self) -> impl Iterator<Item = (SessionId, &SessionReport)> + Clone {
         self.sessions.iter().map(|(attachment, session)| (*attachment, &*session.report))
     }
 
@@ -147,7 +138,7 @@ impl Sessions {
     pub fn list_live_clients(
         &self,
         now: Duration,
-    ) -> impl Iterator<Item = (AttachmentId, MachineId, &ConnectedClient)> {
+    ) -> impl Iterator<Item = (SessionId, MachineId, &ConnectedClient)> {
         let live =
             self.sessions.iter().filter(move |(_, it)| now < it.heard_at + CONNECTED_TIMEOUT);
         live.flat_map(|(attachment, Session { report, .. })| {
@@ -189,7 +180,7 @@ impl Sessions {
         &self,
         context: &mut Context,
         group: &Group,
-        attachment: AttachmentId,
+        attachment: SessionId,
         message: ControllerMessage,
     ) {
         let next_hop =
@@ -211,7 +202,7 @@ impl Sessions {
         &mut self,
         context: &mut Context,
         replication: &Replication,
-        attachment: AttachmentId,
+        attachment: SessionId,
         may_move: bool,
         is_writer_connected_elsewhere: bool,
     ) {
@@ -232,7 +223,7 @@ impl Sessions {
     }
 
     /// The controller belongs on the node that the writer, or else the sole reader, prefers.
-    fn should_invite(&self, context: &Context, group: &Group, attachment: AttachmentId) -> bool {
+    fn should_invite(&self, context: &Context, group: &Group, attachment: SessionId) -> bool {
         let Some(session) = self.sessions.get(&attachment) else { return false };
         let config = group.get_config();
         let is_owner = match &config.writer {
@@ -271,12 +262,12 @@ impl Sessions {
         &self,
         context: &mut Context,
         group: &Group,
-        checks: &[(&ClientId, Option<AttachmentId>)],
+        checks: &[(&ClientId, Option<SessionId>)],
     ) {
         if checks.is_empty() {
             return;
         }
-        let mut targets: BTreeMap<NodeId, (AttachmentId, Vec<ClientId>)> = BTreeMap::new();
+        let mut targets: BTreeMap<NodeId, (SessionId, Vec<ClientId>)> = BTreeMap::new();
         for (client, attachment) in checks {
             if let Some(attachment) = *attachment {
                 let target = targets.entry(attachment.frontend).or_insert((attachment, Vec::new()));
@@ -284,7 +275,7 @@ impl Sessions {
             }
         }
         let all_clients: Arc<[ClientId]> = checks.iter().map(|check| check.0.clone()).collect();
-        let own_attachment = AttachmentId { frontend: context.id, ..Default::default() };
+        let own_attachment = SessionId { frontend: context.id, ..Default::default() };
         targets.insert(context.id, (own_attachment, all_clients.to_vec()));
         if let Some(frontend) = group.get_config().writer.as_ref().map(|it| it.attachment.frontend)
             && frontend.is_frontend()

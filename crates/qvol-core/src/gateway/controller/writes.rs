@@ -12,8 +12,8 @@ use super::{
     space_checks::{SpaceChecks, SpaceVerdict},
 };
 use crate::{
-    AttachmentId, IoError, IoReply, Operation, SessionAddress, VolumeConfig, Write,
-    context::Context, incident::check_invariant,
+    IoError, IoReply, Operation, SessionAddress, SessionId, VolumeConfig, Write, context::Context,
+    incident::check_invariant,
 };
 
 /// Beyond this, a write is dropped, and its frontend repeats it.
@@ -45,7 +45,7 @@ pub(super) struct Writes {
 
 /// Returns the attachment whose writes are admitted, and the `writer_generation` from which they
 /// are. There is none while the writer changes.
-fn get_admitted_writer(group: &Group) -> Option<(AttachmentId, u64)> {
+fn get_admitted_writer(group: &Group) -> Option<(SessionId, u64)> {
     let grant = group.get_committed_config()?.get_grant();
     grant.filter(|_| !group.is_grant_changing() && !group.get_config().is_deleted)
 }
@@ -63,7 +63,7 @@ impl Writes {
         !self.queued.is_empty()
     }
 
-    pub fn is_pending(&self, group: &Group, attachment: AttachmentId, number: u64) -> bool {
+    pub fn is_pending(&self, group: &Group, attachment: SessionId, number: u64) -> bool {
         get_admitted_writer(group).is_some_and(|(admitted, _)| admitted == attachment)
             && matches!(self.results.get(&number), Some(WriteState::Pending(_)))
     }
@@ -71,7 +71,7 @@ impl Writes {
     fn is_current(&self, group: &Group, address: SessionAddress, number: u64) -> bool {
         number >= self.watermark
             && get_admitted_writer(group).is_some_and(|(attachment, grant)| {
-                attachment == address.attachment && address.writer_generation >= grant
+                attachment == address.session && address.writer_generation >= grant
             })
     }
 

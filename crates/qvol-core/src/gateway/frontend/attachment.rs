@@ -7,9 +7,9 @@ use super::{
     queue::RequestQueue,
 };
 use crate::{
-    AttachmentId, AttachmentReport, AttachmentStatus, ClientId, CloseKind, ConnectionId,
-    ControllerMessage, Epoch, Event, FrontendMessage, IoRequest, Location, Message, NodeId,
-    SessionAddress, SessionStatus, VolumeConfig, VolumeLocation, Weight, WriterStatus,
+    AttachmentStatus, ClientId, CloseKind, ConnectionId, ControllerMessage, Epoch, Event,
+    FrontendMessage, IoRequest, Location, Message, NodeId, SessionAddress, SessionId,
+    SessionReport, SessionStatus, VolumeConfig, VolumeLocation, Weight, WriterStatus,
     context::Context,
     flow::Backoff,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
@@ -22,7 +22,7 @@ const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Attachment {
-    id: AttachmentId,
+    id: SessionId,
     /// From the controller's last status, or from a member until there is one.
     config: Arc<VolumeConfig>,
     writer_status: WriterStatus,
@@ -46,7 +46,7 @@ pub(crate) struct Attachment {
     /// When the current path to the controller was chosen, or last carried a status.
     path_at: Duration,
     /// `None` if a report must be sent at once.
-    last_report: Option<Arc<AttachmentReport>>,
+    last_report: Option<Arc<SessionReport>>,
     report_backoff: Backoff,
     needs_retransmit: bool,
     resigned_epoch: Option<Epoch>,
@@ -56,7 +56,7 @@ pub(crate) struct Attachment {
 impl Attachment {
     pub fn new(context: &mut Context, config: Arc<VolumeConfig>) -> Self {
         Self {
-            id: AttachmentId {
+            id: SessionId {
                 frontend: context.id,
                 incarnation: context.incarnation,
                 counter: context.allocate_token(),
@@ -190,7 +190,7 @@ impl Attachment {
         message: ControllerMessage,
         preferred: Option<NodeId>,
     ) {
-        if address.attachment != self.id || Some(address.epoch) != self.epoch {
+        if address.session != self.id || Some(address.epoch) != self.epoch {
             return;
         }
         match message {
@@ -369,7 +369,7 @@ impl Attachment {
         self.connections.start_probes(context, &mut self.queue, &view);
         let source =
             self.config.recovered_from.and_then(|it| context.routes.get_session_config(it));
-        let report = AttachmentReport {
+        let report = SessionReport {
             missed_writers: source.and_then(|source| self.config.find_missed_writers(source)),
             preferred_controller: self.choose_controller(context, preferred),
             machine: context.machine,
@@ -388,7 +388,7 @@ impl Attachment {
         SessionAddress { volume, epoch, attachment: self.id, writer_generation }
     }
 
-    fn send_report(&mut self, context: &mut Context, report: Arc<AttachmentReport>) {
+    fn send_report(&mut self, context: &mut Context, report: Arc<SessionReport>) {
         let Some(epoch) = self.epoch else { return };
         let address = self.build_address(epoch);
         // The direct copy finds out when the relay is no longer needed.

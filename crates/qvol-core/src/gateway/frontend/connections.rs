@@ -9,9 +9,9 @@ use super::{
     recent_writes::RecentWrites,
 };
 use crate::{
-    AttachmentId, AttachmentReport, Claim, ClientId, CloseKind, ConnectedClient, ConnectionId,
-    ConnectionNumber, Departure, Event, IoError, IoRequest, LogIndex, MAX_CLIENT_COUNT,
-    OpenedVolume, Origin, VolumeConfig, WriterStatus, context::Context, timing::READER_SETTLE_TIME,
+    Claim, ClientId, CloseKind, ConnectedClient, ConnectionId, ConnectionNumber, Departure, Event,
+    IoError, IoRequest, LogIndex, MAX_CLIENT_COUNT, OpenedVolume, Origin, SessionId, SessionReport,
+    VolumeConfig, WriterStatus, context::Context, timing::READER_SETTLE_TIME,
 };
 
 /// A departure without effect, and a closed attachment, stay this long in case a claim is on its way.
@@ -112,7 +112,7 @@ impl Connection {
 
 /// What a controller has last sent to `attachment`.
 pub(super) struct RoleView<'a> {
-    pub attachment: AttachmentId,
+    pub attachment: SessionId,
     pub config: &'a VolumeConfig,
     pub status: WriterStatus,
 }
@@ -648,8 +648,8 @@ impl Connections {
     }
 
     /// Returns the attachment's report, without the fields that describe its frontend.
-    pub fn build_report(&mut self, queue: &RequestQueue, view: &RoleView<'_>) -> AttachmentReport {
-        let mut report = AttachmentReport::default();
+    pub fn build_report(&mut self, queue: &RequestQueue, view: &RoleView<'_>) -> SessionReport {
+        let mut report = SessionReport::default();
         for pending in &mut self.departures {
             if !pending.is_reported
                 && pending.departure.has_effect(view.attachment, view.config)

@@ -175,7 +175,7 @@ fn build_data_message(number: u64, payload_bytes: usize) -> Message {
 }
 
 fn wrap_payload(number: u64, bytes: Bytes) -> Message {
-    let attachment = AttachmentId { frontend: NodeId(1), incarnation: Incarnation(2), counter: 3 };
+    let attachment = SessionId { frontend: NodeId(1), incarnation: Incarnation(2), counter: 3 };
     let address = SessionAddress {
         volume: VolumeId(4),
         epoch: Epoch::default(),

@@ -19,9 +19,9 @@ use super::{
     sessions::Sessions,
 };
 use crate::{
-    AttachmentId, BlockContent, BlockData, BlockRun, IoError, IoReply, MAX_ENTRY_BLOCKS, Member,
-    Patch, Query, QueryResult, ReadKind, block::limit_range_count, context::Context,
-    flow::Exchange, get_covering_blocks, is_overlapping,
+    BlockContent, BlockData, BlockRun, IoError, IoReply, MAX_ENTRY_BLOCKS, Member, Patch, Query,
+    QueryResult, ReadKind, SessionId, block::limit_range_count, context::Context, flow::Exchange,
+    get_covering_blocks, is_overlapping,
 };
 
 /// Beyond these, a read is dropped: its frontend retries, and the next scrub finds a block again.
@@ -31,7 +31,7 @@ const MAX_FAILED_RANGE_COUNT: usize = 1024;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct ClientRead {
-    pub attachment: AttachmentId,
+    pub attachment: SessionId,
     pub number: u64,
     pub kind: ReadKind,
     pub bytes: Range<u64>,
@@ -49,7 +49,7 @@ pub(super) struct FinishedPatch {
 #[derive(Clone, Debug, Hash)]
 pub(super) struct HeldReply {
     round: u64,
-    pub attachment: AttachmentId,
+    pub attachment: SessionId,
     pub number: u64,
     pub result: Result<IoReply, IoError>,
     pub receipt: Receipt,
@@ -92,7 +92,7 @@ impl Reads {
         }
     }
 
-    pub fn is_pending(&self, attachment: AttachmentId, number: u64) -> bool {
+    pub fn is_pending(&self, attachment: SessionId, number: u64) -> bool {
         let is_same = |read: &Read| {
             matches!(read.purpose, Purpose::Client { attachment: other, number: other_number, .. }
                 if (other, other_number) == (attachment, number))

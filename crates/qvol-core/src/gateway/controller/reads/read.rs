@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use super::merge::{MergedRuns, find_run, has_equal_data, is_exact_cover, merge_runs};
 use crate::{
-    AttachmentId, BlockRun, LogIndex, Member, Patch, Query, ReplicaRequest, VolumeConfig,
+    BlockRun, LogIndex, Member, Patch, Query, ReplicaRequest, SessionId, VolumeConfig,
     context::Context,
     gateway::controller::meter::Receipt,
     gateway::controller::replication::{Follower, Group},
@@ -19,13 +19,7 @@ const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Purpose {
     /// The reply also waits until a quorum has confirmed the epoch in `round`.
-    Client {
-        attachment: AttachmentId,
-        number: u64,
-        bytes: Range<u64>,
-        round: u64,
-        receipt: Receipt,
-    },
+    Client { attachment: SessionId, number: u64, bytes: Range<u64>, round: u64, receipt: Receipt },
     /// Needs no confirmation: under a superseded epoch the entry that follows is rejected.
     Patch { number: u64, patch: Patch },
     /// Goes on until `suspects` have answered: the member that reported corruption, or two that differ.

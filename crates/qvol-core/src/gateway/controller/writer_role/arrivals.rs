@@ -7,7 +7,7 @@ use super::{
     migration::{may_be_running, may_inherit_later, store_conditional_fence},
 };
 use crate::{
-    AttachmentId, AttachmentReport, ClientId, ConnectionNumber, Exemption, Fence, MAX_CLIENT_COUNT,
+    ClientId, ConnectionNumber, Exemption, Fence, MAX_CLIENT_COUNT, SessionId, SessionReport,
     VolumeConfig, context::Context, gateway::controller::sessions::Sessions, timing::from_millis,
 };
 
@@ -29,7 +29,7 @@ impl Arrivals {
         context: &Context,
         config: &VolumeConfig,
         sessions: &Sessions,
-        report: &AttachmentReport,
+        report: &SessionReport,
     ) {
         self.by_source.retain(|client, _| config.find_fence(client).is_some());
         self.by_target.retain(|client, _| {
@@ -49,7 +49,7 @@ impl Arrivals {
     }
 
     /// Whether the handshakes of `report` must wait. An exit that is reported meanwhile passes no fence on.
-    pub fn must_wait(&self, context: &Context, report: &AttachmentReport) -> bool {
+    pub fn must_wait(&self, context: &Context, report: &SessionReport) -> bool {
         list_unnumbered_clients(report)
             .any(|it| is_newer_than(context, self.by_target.get(it), ANSWER_TIMEOUT))
     }
@@ -59,8 +59,8 @@ impl Arrivals {
     pub fn plan_target_records(
         &mut self,
         config: &VolumeConfig,
-        attachment: AttachmentId,
-        report: &AttachmentReport,
+        attachment: SessionId,
+        report: &SessionReport,
         last_number: ConnectionNumber,
     ) -> Option<RoleChange> {
         let targets = list_unnumbered_clients(report).filter(|it| may_inherit_later(config, it));
@@ -108,6 +108,6 @@ fn is_newer_than(context: &Context, arrived_at: Option<&Duration>, age: Duration
     arrived_at.is_some_and(|it| context.uptime.saturating_sub(*it) < age)
 }
 
-fn list_unnumbered_clients(report: &AttachmentReport) -> impl Iterator<Item = &ClientId> {
+fn list_unnumbered_clients(report: &SessionReport) -> impl Iterator<Item = &ClientId> {
     report.clients.iter().filter(|it| it.last_connection.is_none()).map(|it| &it.client)
 }

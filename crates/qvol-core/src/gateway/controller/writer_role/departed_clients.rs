@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    AttachmentId, ConnectedClient, ConnectionNumber, Departure,
+    ConnectedClient, ConnectionNumber, Departure, SessionId,
     gateway::controller::sessions::Sessions,
 };
 
@@ -19,10 +19,10 @@ impl DepartedClients {
     pub fn record_departures(
         &mut self,
         sessions: &Sessions,
-        attachment: AttachmentId,
+        attachment: SessionId,
         departures: &[Departure],
     ) {
-        let has_departed = |other: AttachmentId, connected: &ConnectedClient| {
+        let has_departed = |other: SessionId, connected: &ConnectedClient| {
             other.frontend == attachment.frontend
                 && other.incarnation != attachment.incarnation
                 && departures.iter().any(|it| {

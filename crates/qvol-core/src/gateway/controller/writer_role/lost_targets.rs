@@ -8,7 +8,7 @@ use std::{
 
 use super::records::find_state;
 use crate::{
-    AbsentClients, AttachmentId, ClientId, ClientState, Exemption, NodeId, Reader, VolumeConfig,
+    AbsentClients, ClientId, ClientState, Exemption, NodeId, Reader, SessionId, VolumeConfig,
     protocol::writer::MAX_READER_COUNT,
 };
 
@@ -58,7 +58,7 @@ impl LostTargets {
     fn list_tracked_clients<'a>(
         &'a self,
         config: &'a VolumeConfig,
-    ) -> impl Iterator<Item = (&'a ClientId, AttachmentId)> {
+    ) -> impl Iterator<Item = (&'a ClientId, SessionId)> {
         let fenced = (config.fenced_clients.iter())
             .filter(|it| it.client.is_remote() && it.exemption != Exemption::None)
             .filter_map(|it| Some((&it.client, it.attachment?)));

@@ -6,8 +6,8 @@
 
 use super::{DepartedClients, LostTargets, RoleChange, Successor, is_observable};
 use crate::{
-    AttachmentId, Claim, ClientId, ConnectionNumber, Epoch, Exemption, Fence, FenceKind,
-    MAX_COUNTER, MAX_FENCE_COUNT, MachineId, Origin, Reader, VolumeConfig, context::Context,
+    Claim, ClientId, ConnectionNumber, Epoch, Exemption, Fence, FenceKind, MAX_COUNTER,
+    MAX_FENCE_COUNT, MachineId, Origin, Reader, SessionId, VolumeConfig, context::Context,
     gateway::controller::sessions::Sessions,
 };
 
@@ -97,7 +97,7 @@ fn derive_exemption(
 }
 
 /// Fences a claimant whose exemption has not applied in time.
-pub(super) fn fence_claimant(draft: &mut VolumeConfig, claim: &Claim, attachment: AttachmentId) {
+pub(super) fn fence_claimant(draft: &mut VolumeConfig, claim: &Claim, attachment: SessionId) {
     let target = Target { client: &claim.client, attachment, connection: claim.connection };
     add_fence(draft, target.build_fence(false, Exemption::None));
 }
@@ -107,7 +107,7 @@ pub(super) fn fence_claimant(draft: &mut VolumeConfig, claim: &Claim, attachment
 pub(super) fn store_conditional_fence(
     draft: &mut VolumeConfig,
     client: &ClientId,
-    attachment: AttachmentId,
+    attachment: SessionId,
     last_number: ConnectionNumber,
 ) {
     let target = Target { client, attachment, connection: last_number };
@@ -121,7 +121,7 @@ pub(super) fn store_conditional_fence(
 /// A client that is not the writer, and could be the target of a migration.
 struct Target<'a> {
     client: &'a ClientId,
-    attachment: AttachmentId,
+    attachment: SessionId,
     /// NBD_CMD_DISC on an earlier connection can be a delayed request of another process.
     connection: ConnectionNumber,
 }

@@ -31,8 +31,8 @@ pub(super) use self::{
 };
 use super::sessions::Sessions;
 use crate::{
-    AbsentClients, AttachmentId, AttachmentReport, Claim, ClientId, ClientState, Departure, Epoch,
-    Exemption, Fence, FenceKind, MAX_CLIENT_COUNT, MAX_FENCE_COUNT, MachineId, NodeId, Origin,
+    AbsentClients, Claim, ClientId, ClientState, Departure, Epoch, Exemption, Fence, FenceKind,
+    MAX_CLIENT_COUNT, MAX_FENCE_COUNT, MachineId, NodeId, Origin, SessionId, SessionReport,
     VolumeConfig, Writer, context::Context, flow::Backoff, timing::READER_SETTLE_TIME,
 };
 
@@ -66,7 +66,7 @@ impl RoleChange {
 /// A claim, and where it comes from.
 struct Claimant<'a> {
     client: &'a ClientId,
-    attachment: AttachmentId,
+    attachment: SessionId,
     machine: MachineId,
 }
 
@@ -128,7 +128,7 @@ impl WriterRole {
         self.presence.get_alive_at().saturating_sub(RETENTION_TIME)
     }
 
-    fn reset_for_new_writer(&mut self, now: Duration, attachment: Option<AttachmentId>) {
+    fn reset_for_new_writer(&mut self, now: Duration, attachment: Option<SessionId>) {
         self.presence = Presence::new(now, attachment);
         (self.reservation, self.has_logged_refusal) = (None, false);
         self.check_backoff.reset();
@@ -169,8 +169,8 @@ impl WriterRole {
         &mut self,
         context: &Context,
         config: &VolumeConfig,
-        attachment: AttachmentId,
-        report: &AttachmentReport,
+        attachment: SessionId,
+        report: &SessionReport,
         sessions: &Sessions,
     ) -> Option<RoleChange> {
         if report.departures.is_empty() && report.claims.is_empty() {
@@ -242,7 +242,7 @@ impl WriterRole {
     fn apply_departure(
         &self,
         draft: &mut VolumeConfig,
-        attachment: AttachmentId,
+        attachment: SessionId,
         departure: &Departure,
     ) -> bool {
         if departure.connection > self.numbering.get_last_number()
@@ -400,8 +400,8 @@ impl WriterRole {
         &'a mut self,
         context: &Context,
         config: &'a VolumeConfig,
-        has_session: impl Fn(AttachmentId) -> bool,
-    ) -> Vec<(&'a ClientId, Option<AttachmentId>)> {
+        has_session: impl Fn(SessionId) -> bool,
+    ) -> Vec<(&'a ClientId, Option<SessionId>)> {
         let writer = config.writer.as_ref().filter(|writer| {
             self.presence.find_frontend(context).is_none()
                 || writer.clients.len() >= MAX_CLIENT_COUNT
@@ -436,7 +436,7 @@ impl WriterRole {
         &mut self,
         context: &Context,
         config: &VolumeConfig,
-        attachment: AttachmentId,
+        attachment: SessionId,
         sessions: &Sessions,
         absent: &AbsentClients,
     ) -> Option<RoleChange> {

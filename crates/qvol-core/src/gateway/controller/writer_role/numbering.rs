@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{AttachmentId, ConnectionNumber, Epoch};
+use crate::{ConnectionNumber, Epoch, SessionId};
 
 /// Further handshakes are dropped, and their frontends repeat them.
 const MAX_HANDSHAKE_COUNT: usize = 4096;
@@ -11,7 +11,7 @@ const MAX_HANDSHAKE_COUNT: usize = 4096;
 /// controller would issue one below those of earlier connections.
 #[derive(Clone, Debug, Hash)]
 struct Handshake {
-    attachment: AttachmentId,
+    attachment: SessionId,
     token: u64,
     round: u64,
 }
@@ -30,7 +30,7 @@ impl Numbering {
     /// `request_round` returns a confirmation round that has not been sent yet.
     pub fn add_handshake(
         &mut self,
-        attachment: AttachmentId,
+        attachment: SessionId,
         token: u64,
         request_round: impl FnOnce() -> u64,
     ) {
@@ -44,7 +44,7 @@ impl Numbering {
     pub fn pop_handshake(
         &mut self,
         is_confirmed: impl Fn(u64) -> bool,
-    ) -> Option<(AttachmentId, u64, ConnectionNumber)> {
+    ) -> Option<(SessionId, u64, ConnectionNumber)> {
         let handshake = self.handshakes.pop_front_if(|handshake| is_confirmed(handshake.round))?;
         Some((handshake.attachment, handshake.token, self.issue_number()))
     }

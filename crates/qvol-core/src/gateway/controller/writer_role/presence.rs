@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::{
-    AttachmentId, AttachmentReport, NodeId, Writer,
+    NodeId, SessionId, SessionReport, Writer,
     context::Context,
     timing::{CONNECTED_TIMEOUT, from_millis},
 };
@@ -16,7 +16,7 @@ const IDLE_DELAY: Duration = from_millis(500);
 enum State {
     /// Its frontend has not reported to this controller.
     Unknown,
-    Connected(AttachmentId),
+    Connected(SessionId),
     Absent,
     /// Its kernel has answered nothing for `writer_timeout`.
     Silent,
@@ -31,7 +31,7 @@ pub(in crate::gateway::controller) struct Presence {
     inherited_silence: Duration,
     /// Where and when the writer was last seen on another frontend than that of `state`. After a
     /// reconnection two frontends report it, and the old connection's silence proves nothing.
-    other_sighting: Option<(AttachmentId, Duration)>,
+    other_sighting: Option<(SessionId, Duration)>,
     written_at: Duration,
     /// The last report from a frontend that would have passed the writer's requests on.
     reported_at: Duration,
@@ -41,7 +41,7 @@ pub(in crate::gateway::controller) struct Presence {
 
 impl Presence {
     /// For a new writer, or a new controller. `attachment` is where the writer is known to be connected.
-    pub(super) fn new(now: Duration, attachment: Option<AttachmentId>) -> Self {
+    pub(super) fn new(now: Duration, attachment: Option<SessionId>) -> Self {
         let state = attachment.map_or(State::Unknown, State::Connected);
         Self {
             state,
@@ -92,8 +92,8 @@ impl Presence {
         &mut self,
         now: Duration,
         writer: &Writer,
-        attachment: AttachmentId,
-        report: &AttachmentReport,
+        attachment: SessionId,
+        report: &SessionReport,
     ) {
         // Without an ID, the same identity on another frontend is a rival for the role.
         let is_own_frontend = attachment.frontend == writer.attachment.frontend;
@@ -191,7 +191,7 @@ mod tests {
     #[test]
     fn a_new_controller_awaits_the_first_report_of_the_writers_frontend() {
         let [own, other] =
-            [1, 2].map(|id| AttachmentId { frontend: NodeId(id), ..Default::default() });
+            [1, 2].map(|id| SessionId { frontend: NodeId(id), ..Default::default() });
         let writer = Writer { attachment: own, ..Default::default() };
         let mut presence = Presence::new(Duration::ZERO, None);
         let directory = Directory::new(Default::default());
@@ -207,13 +207,12 @@ mod tests {
 
     #[test]
     fn outage_does_not_count_as_silence_of_a_reconnected_writer() {
-        let [old, new] =
-            [1, 2].map(|id| AttachmentId { frontend: NodeId(id), ..Default::default() });
+        let [old, new] = [1, 2].map(|id| SessionId { frontend: NodeId(id), ..Default::default() });
         let client =
             ClientId::Remote { address: [127, 0, 0, 1].into(), label: Some("guest".into()) };
         let writer =
             Writer { attachment: new, clients: vec![client.clone()], ..Default::default() };
-        let build_report = |is_silent| AttachmentReport {
+        let build_report = |is_silent| SessionReport {
             clients: vec![ConnectedClient { is_silent, ..ConnectedClient::new(client.clone()) }],
             ..Default::default()
         };

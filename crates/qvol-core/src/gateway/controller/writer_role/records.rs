@@ -3,18 +3,18 @@
 
 use super::RoleChange;
 use crate::{
-    AbsentClients, AttachmentId, AttachmentReport, ClientId, ClientState, Fence, MachineId, NodeId,
-    Reader, VolumeConfig, Writer, protocol::writer::MAX_READER_COUNT,
+    AbsentClients, ClientId, ClientState, Fence, MachineId, NodeId, Reader, SessionId,
+    SessionReport, VolumeConfig, Writer, protocol::writer::MAX_READER_COUNT,
 };
 
 /// Applies the clients of `report`. `has_session` tells which attachments the controller hears.
 pub(in crate::gateway::controller) fn plan_records(
     config: &VolumeConfig,
-    attachment: AttachmentId,
-    report: &AttachmentReport,
-    has_session: impl Fn(AttachmentId) -> bool,
+    attachment: SessionId,
+    report: &SessionReport,
+    has_session: impl Fn(SessionId) -> bool,
 ) -> Option<RoleChange> {
-    let is_replaced = |other: AttachmentId| {
+    let is_replaced = |other: SessionId| {
         other != attachment && (other.frontend == attachment.frontend || !has_session(other))
     };
     let update_reader = |reader: &Reader| {
@@ -64,7 +64,7 @@ fn find_replaced_reader(
     config: &VolumeConfig,
     readers: &[Reader],
     client: &ClientId,
-    has_session: impl Fn(AttachmentId) -> bool,
+    has_session: impl Fn(SessionId) -> bool,
 ) -> Option<usize> {
     let priorities =
         readers.iter().map(|it| (config.is_target_record(it), has_session(it.attachment)));
@@ -75,8 +75,8 @@ fn find_replaced_reader(
 /// Fences the clients that a recovery has missed. Handshakes and claims must wait for the change.
 pub(in crate::gateway::controller) fn plan_missed_fences(
     config: &VolumeConfig,
-    attachment: AttachmentId,
-    report: &AttachmentReport,
+    attachment: SessionId,
+    report: &SessionReport,
 ) -> Option<RoleChange> {
     let missed = report.missed_writers.as_ref()?;
     (missed.writer_generation > config.recovered_writer_generation?).then(|| {
@@ -91,7 +91,7 @@ pub(super) fn find_state(
     absent: &AbsentClients,
     frontend: NodeId,
     client: &ClientId,
-    attachment: AttachmentId,
+    attachment: SessionId,
 ) -> Option<ClientState> {
     let (_, state) = absent.states.iter().find(|(other, _)| other == client)?;
     (attachment.frontend == frontend).then_some(*state)

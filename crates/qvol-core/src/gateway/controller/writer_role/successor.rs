@@ -1,7 +1,7 @@
 //! Resolves the `--to` and `--client` of a handover.
 
 use crate::{
-    AttachmentId, AttachmentReport, ClientId, ConnectionNumber, MachineId, NodeId, VolumeConfig,
+    ClientId, ConnectionNumber, MachineId, NodeId, SessionId, SessionReport, VolumeConfig,
     context::Context,
 };
 
@@ -14,7 +14,7 @@ pub(in crate::gateway::controller) enum Successor<'a> {
     /// `attachment` and `machine` are where the client is connected, or is expected.
     Client {
         client: &'a ClientId,
-        attachment: AttachmentId,
+        attachment: SessionId,
         machine: MachineId,
         /// Its latest, if it is connected.
         connection: Option<ConnectionNumber>,
@@ -28,11 +28,11 @@ impl<'a> Successor<'a> {
     pub fn resolve(
         context: &Context,
         config: &'a VolumeConfig,
-        reports: impl Iterator<Item = (AttachmentId, &'a AttachmentReport)> + Clone,
+        reports: impl Iterator<Item = (SessionId, &'a SessionReport)> + Clone,
         to: Option<NodeId>,
         client: Option<&ClientId>,
     ) -> Result<Self, String> {
-        let is_target = |attachment: AttachmentId| to.is_none_or(|to| to == attachment.frontend);
+        let is_target = |attachment: SessionId| to.is_none_or(|to| to == attachment.frontend);
         let has_waiting_write = reports.clone().any(|(attachment, report)| {
             is_target(attachment)
                 && (!report.claims.is_empty() || report.clients.iter().any(|it| it.was_refused))
@@ -55,7 +55,7 @@ impl<'a> Successor<'a> {
                 ) {
                     return Ok(Self::Writer);
                 }
-                let own_attachment = AttachmentId { frontend: context.id, ..Default::default() };
+                let own_attachment = SessionId { frontend: context.id, ..Default::default() };
                 let fenced = config.fenced_clients.iter().map(|fence| {
                     (
                         &fence.client,

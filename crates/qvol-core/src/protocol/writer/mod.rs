@@ -1,0 +1,243 @@
+//! Who may write a volume, as its config records it. `docs/writer.md` states the rules.
+
+mod refusal;
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::refusal::Refusal;
+use crate::{ClientId, Epoch, GuestName, MachineId, Peer, SessionId};
+
+/// A fence is never dropped for room. A change that would exceed this count is refused.
+pub const MAX_FENCE_COUNT: usize = 512;
+/// Bounds the tools that share the role, the readers, and each list in a session's report.
+pub const MAX_CLIENT_COUNT: usize = 256;
+
+/// A connection that asks after another has its number gets a higher one. The default is below
+/// every issued number.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ConnectionNumber {
+    pub epoch: Epoch,
+    pub counter: u64,
+}
+
+/// What the rules need to know of a connection.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NumberedConnection {
+    pub client: ClientId,
+    pub number: ConnectionNumber,
+    /// The `TAG` of a plain name. It has no effect on a Unix socket.
+    pub tag: Option<String>,
+    /// The export name contains the volume's id.
+    pub has_volume_id: bool,
+}
+
+impl NumberedConnection {
+    pub fn get_group(&self) -> WritingGroup {
+        match (&self.client.peer, &self.tag) {
+            _ if !self.client.is_plain() => WritingGroup::Connection(self.number),
+            (&Peer::Address(address), Some(tag)) => WritingGroup::Tag { address, tag: tag.clone() },
+            (Peer::Address(_), None) => WritingGroup::Connection(self.number),
+            _ => WritingGroup::UnixTools,
+        }
+    }
+}
+
+/// The connections of one session that write together.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WritingGroup {
+    Connection(ConnectionNumber),
+    UnixTools,
+    Tag { address: IpAddr, tag: String },
+}
+
+/// The only writes that the controller admits.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grant {
+    pub session: SessionId,
+    pub group: WritingGroup,
+    /// The [`WriterState::generation`] that made it. A write sent under an earlier one is not admitted.
+    pub generation: u64,
+}
+
+/// A client, which may have no connection at present, and where it last had one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClientRecord {
+    pub client: ClientId,
+    pub session: SessionId,
+    /// That of `session`. The default if an earlier release did not record it.
+    pub machine: MachineId,
+    pub connection: ConnectionNumber,
+}
+
+/// The declared destination of the holder's migration.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Successor {
+    pub name: GuestName,
+    /// `None` until the first client with `name` connects.
+    pub record: Option<ClientRecord>,
+}
+
+/// A client with an ID sent NBD_CMD_DISC, or a plain tool closed its last connection.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Departure {
+    pub client: ClientId,
+    pub connection: ConnectionNumber,
+    /// A plain tool sent NBD_CMD_DISC on a connection that had [`Access::Write`].
+    pub is_writer_disconnect: bool,
+}
+
+impl Departure {
+    /// Whether this departure through `session` ends `record`, unless that is a fence.
+    fn ends_record(&self, session: SessionId, record: &ClientRecord) -> bool {
+        record.client.may_be(&self.client)
+            && match self.client.is_plain() {
+                true => record.session.frontend == session.frontend,
+                // A Unix connection may have been renumbered since it was recorded.
+                false if self.client.is_one_process() => self.connection >= record.connection,
+                false => self.connection == record.connection,
+            }
+    }
+
+    /// A plain Unix process may connect again, so only its exit ends its fence.
+    fn ends_fence(&self, session: SessionId, fence: &ClientRecord) -> bool {
+        self.ends_record(session, fence)
+            && (!self.client.is_plain()
+                || (self.is_writer_disconnect
+                    && self.client.is_remote()
+                    && fence.session == session))
+    }
+}
+
+/// What a committed config lets a connection do, once its handshake has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Access {
+    Write,
+    /// It may read. A write waits for the answer to a claim.
+    Claim,
+    /// Writes fail.
+    ReadOnly(Refusal),
+    /// Every request fails. The connection stays open, or its client would reconnect and resend.
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriterState {
+    /// Counts the changes, except those of the tools in `readers`. Frontends compare and swap on it.
+    pub generation: u64,
+    /// The only ID that guests may have. `None` until a guest writes or migrates, or a handover.
+    pub guest_id: Option<String>,
+    /// The last suffix issued under `guest_id`.
+    pub last_suffix: u64,
+    /// One client with an ID, or plain tools that share the role.
+    pub holders: Vec<ClientRecord>,
+    pub successor: Option<Successor>,
+    /// Former holders and successors that have not ended.
+    pub fences: Vec<ClientRecord>,
+    /// The `generation` that last fenced or revoked a client. A read sent under an earlier one is
+    /// dropped, because its frontend has yet to check the client again.
+    pub fence_generation: u64,
+    /// The guests without the role, each tool with an ID, and one plain tool for each session.
+    pub readers: Vec<ClientRecord>,
+    pub grant: Option<Grant>,
+    /// A connection outside the group of `grant` has written since this number was issued.
+    pub floor: ConnectionNumber,
+    /// The volume was recovered, so any other export name may be that of its source's writer.
+    pub requires_volume_id: bool,
+}
+
+fn find_record<'a>(
+    records: impl IntoIterator<Item = &'a ClientRecord>,
+    client: &ClientId,
+) -> Option<&'a ClientRecord> {
+    records.into_iter().find(|record| record.client.may_be(client))
+}
+
+impl WriterState {
+    /// Returns the state of a volume that `qvol volume recover` makes.
+    pub fn for_recovery() -> Self {
+        Self { requires_volume_id: true, ..Self::default() }
+    }
+
+    pub fn has_holder(&self) -> bool {
+        !self.holders.is_empty()
+    }
+
+    pub fn is_holder(&self, client: &ClientId) -> bool {
+        find_record(&self.holders, client).is_some()
+    }
+
+    pub fn is_fenced(&self, client: &ClientId) -> bool {
+        find_record(&self.fences, client).is_some()
+    }
+
+    /// Returns the session through which the holders have last connected or written.
+    pub fn get_holder_session(&self) -> Option<SessionId> {
+        self.holders.last().map(|holder| holder.session)
+    }
+
+    pub fn get_successor_record(&self) -> Option<&ClientRecord> {
+        self.successor.as_ref()?.record.as_ref()
+    }
+
+    /// Returns the session whose writes are admitted, and the generation from which they are.
+    pub fn get_grant(&self) -> Option<(SessionId, u64)> {
+        self.grant.as_ref().map(|grant| (grant.session, grant.generation))
+    }
+
+    /// Returns the holders, the successor and the readers.
+    pub fn list_unfenced_records(&self) -> impl Iterator<Item = &ClientRecord> {
+        self.holders.iter().chain(self.get_successor_record()).chain(&self.readers)
+    }
+
+    /// Whether a guest's handshake with this `number` is admitted.
+    pub fn has_connection(&self, number: ConnectionNumber) -> bool {
+        self.list_unfenced_records().any(|record| record.connection == number)
+    }
+
+    /// Whether `session` has yet to report that its plain tools have left.
+    pub fn has_plain_reader(&self, session: SessionId) -> bool {
+        self.readers.iter().any(|reader| reader.session == session && reader.client.is_plain())
+    }
+
+    /// Whether `departure` through `session` ends a record. The tools in `readers` need none.
+    pub fn is_changed_by(&self, session: SessionId, departure: &Departure) -> bool {
+        let guests = self.readers.iter().filter(|reader| reader.client.is_guest());
+        let mut records = self.holders.iter().chain(self.get_successor_record()).chain(guests);
+        records.any(|record| departure.ends_record(session, record))
+            || self.fences.iter().any(|fence| departure.ends_fence(session, fence))
+    }
+
+    fn is_granted(&self, session: SessionId, group: &WritingGroup) -> bool {
+        self.grant.as_ref().is_some_and(|grant| grant.session == session && grant.group == *group)
+    }
+
+    fn has_other_guest_id(&self, name: &GuestName) -> bool {
+        self.guest_id.as_ref().is_some_and(|id| *id != name.id)
+    }
+
+    pub fn get_access(&self, session: SessionId, connection: &NumberedConnection) -> Access {
+        let client = &connection.client;
+        let is_fenced = self.is_fenced(client);
+        if let Some(name) = client.get_guest_name() {
+            let is_recorded = find_record(self.list_unfenced_records(), client).is_some();
+            match (self.has_other_guest_id(name), is_recorded && !is_fenced) {
+                (true, true) => return Access::ReadOnly(Refusal::Revoked),
+                (true, false) => return Access::Refused(Refusal::Revoked),
+                (false, false) => return Access::Refused(Refusal::FencedGuest),
+                (false, true) => {}
+            }
+        } else if is_fenced {
+            return Access::ReadOnly(Refusal::FencedTool);
+        } else if self.requires_volume_id && !connection.has_volume_id {
+            return Access::ReadOnly(Refusal::MissingVolumeId);
+        }
+        let may_write = self.is_granted(session, &connection.get_group())
+            && connection.number > self.floor
+            && self.is_holder(client);
+        if may_write { Access::Write } else { Access::Claim }
+    }
+}

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{FromRequest, FromRequestParts, MatchedPath, Path, Query, Request, State},
     http::{Method, header::CONTENT_TYPE, request::Parts},
     middleware::{Next, from_fn_with_state},
@@ -12,7 +12,7 @@ use axum::{
 };
 use qvol_catalog::Operation;
 use qvol_core::{Call, HostCall, VolumeCall, VolumeId, VolumeSelector, VolumeState};
-use qvol_transport::frame::WIRE_VERSION;
+use qvol_transport::{credentials::Role, frame::WIRE_VERSION};
 use serde::{Deserialize, de::DeserializeOwned};
 use utoipa::{
     IntoParams, OpenApi,
@@ -60,6 +60,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(resize_volume))
         .routes(routes!(start_move, abort_move))
         .routes(routes!(hand_over_volume))
+        .routes(routes!(plan_migration))
         .routes(routes!(set_limits))
         .routes(routes!(get_top))
         .routes(routes!(start_scrub))
@@ -191,6 +192,13 @@ struct SurvivorQuery {
 struct CancelQuery {
     /// Keep the plan from taking effect. Succeeds only if it already has.
     cancel: Option<bool>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct SourceQuery {
+    /// The `ID[+N]` at the end of the source's export name. Write its `+` as `%2B`.
+    source: String,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -355,9 +363,11 @@ async fn get_version(
 #[utoipa::path(post, path = "/v1/volumes/{name}/commands", params(Name, IdQuery), request_body = CommandRequest, responses((status = OK, description = "Success", body = CommandReport)))]
 async fn send_command(
     State(service): Shared,
+    Extension(role): Extension<Role>,
     Selected(selector): Selected,
     Body(request): Body<CommandRequest>,
 ) -> JsonResult<CommandReport> {
+    authorization::check_permission(role, request.action.get_permission(), "run this command")?;
     service.cluster.check_selector(&selector, request.expected.id).await?;
     service.send_command(&selector.name, &request).await.map(Json)
 }
@@ -432,15 +442,30 @@ async fn abort_move(State(service): Shared, Selected(selector): Selected) -> Api
     service.call_controller(volume, "abort the move of", VolumeCall::AbortMove).await
 }
 
-/// Reads the volume's version, and then fences the writer and hands its role over.
-#[utoipa::path(post, path = "/v1/volumes/{name}/handover", params(Name, IdQuery), request_body = HandoverRequest, responses((status = OK, description = "Success")))]
+/// Reads the volume's version, and then revokes every guest's options and frees the writer role.
+#[utoipa::path(post, path = "/v1/volumes/{name}/handover", params(Name, IdQuery), request_body = HandoverRequest, responses((status = OK, description = "Success", body = HandoverReport)))]
 async fn hand_over_volume(
     State(service): Shared,
     Selected(selector): Selected,
-    Body(request): Body<HandoverRequest>,
-) -> ApiResult<()> {
-    service.find_frontend(request.to.as_deref()).await?;
-    commands::change_volume(&*service, &selector, RequestedAction::Handover(request)).await
+    Body(HandoverRequest {}): Body<HandoverRequest>,
+) -> JsonResult<HandoverReport> {
+    let guest_export = writer_commands::hand_over_volume(&*service, &selector).await?;
+    Ok(Json(HandoverReport { guest_export }))
+}
+
+/// The export name that a `migrate` command would give a guest's destination, or why it is refused.
+#[utoipa::path(get, path = "/v1/volumes/{name}/migration", params(Name, IdQuery, SourceQuery), responses((status = OK, description = "Success", body = MigrationPlan)))]
+async fn plan_migration(
+    State(service): Shared,
+    Selected(selector): Selected,
+    Options(query): Options<SourceQuery>,
+) -> JsonResult<MigrationPlan> {
+    let guest = query.source.parse().map_err(ApiError::invalid)?;
+    let volume_id = (selector.id).ok_or_else(|| {
+        ApiError::invalid("`id` is missing; copy it from the source's export name")
+    })?;
+    let source = GuestExport { volume_name: selector.name, volume_id, guest };
+    service.plan_migration(&source).await.map(Json)
 }
 
 /// Reads the volume's version, and then changes its rate limits or its weight.
@@ -451,7 +476,7 @@ async fn set_limits(
     Body(request): Body<LimitsRequest>,
 ) -> ApiResult<()> {
     qvol_core::LimitsChange::try_from(request)?;
-    commands::change_volume(&*service, &selector, RequestedAction::SetLimits(request)).await
+    commands::set_limits(&*service, &selector, request).await
 }
 
 /// The volumes with requests in the last few seconds, the busiest first.

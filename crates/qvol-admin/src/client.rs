@@ -16,7 +16,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
-use qvol_core::VolumeSelector;
+use qvol_core::{GuestName, VolumeSelector};
 use qvol_transport::{frame::WIRE_VERSION, set_silence_timeout};
 use rustls::{ClientConfig, pki_types::ServerName};
 use serde::{Serialize, de::DeserializeOwned};
@@ -100,7 +100,7 @@ impl Client {
 
     /// Adds the id of the volume that has the name now, so that a late request reaches no other.
     pub fn pin_volume(&self, selector: &VolumeSelector) -> ApiResult<VolumeSelector> {
-        let version = self.block_on(self.read_version(selector))?;
+        let version = self.get_version(selector)?;
         Ok(VolumeSelector { name: selector.name.clone(), id: Some(version.id) })
     }
 
@@ -129,12 +129,27 @@ impl Client {
         self.send(Method::DELETE, &format_volume_path(selector, "/move")?, None::<()>)
     }
 
-    pub fn hand_over_volume(
+    pub fn get_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion> {
+        self.block_on(self.read_version(selector))
+    }
+
+    /// Returns the export name of the next guest.
+    pub fn hand_over_volume(&self, selector: &VolumeSelector) -> ApiResult<GuestExport> {
+        self.block_on(writer_commands::hand_over_volume(self, selector))
+    }
+
+    /// Returns the destination's export name.
+    pub fn declare_migration(&self, source: &GuestExport) -> ApiResult<GuestExport> {
+        self.block_on(writer_commands::declare_migration(self, source))
+    }
+
+    /// Fences the declared destination, if it is `destination` or that is `None`. Returns its name.
+    pub fn cancel_migration(
         &self,
         selector: &VolumeSelector,
-        request: HandoverRequest,
-    ) -> ApiResult<()> {
-        self.block_on(commands::change_volume(self, selector, RequestedAction::Handover(request)))
+        destination: Option<&GuestName>,
+    ) -> ApiResult<Option<String>> {
+        self.block_on(writer_commands::cancel_migration(self, selector, destination))
     }
 
     pub fn unfence_clients(
@@ -142,11 +157,11 @@ impl Client {
         selector: &VolumeSelector,
         clients: Vec<String>,
     ) -> ApiResult<()> {
-        self.block_on(commands::change_volume(self, selector, RequestedAction::Unfence(clients)))
+        self.block_on(writer_commands::unfence_clients(self, selector, clients))
     }
 
     pub fn set_limits(&self, selector: &VolumeSelector, request: LimitsRequest) -> ApiResult<()> {
-        self.block_on(commands::change_volume(self, selector, RequestedAction::SetLimits(request)))
+        self.block_on(commands::set_limits(self, selector, request))
     }
 
     pub fn get_top(&self, TopQuery { sort, count }: TopQuery) -> ApiResult<TopReport> {
@@ -348,6 +363,12 @@ impl Client {
 impl CommandTarget for Client {
     async fn read_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion> {
         self.request(Method::GET, &format_volume_path(selector, "/version")?, None::<()>).await
+    }
+
+    async fn plan_migration(&self, source: &GuestExport) -> ApiResult<MigrationPlan> {
+        let path = format_volume_path(&source.to_selector(), "/migration")?;
+        let guest = source.guest.to_string().replace('+', "%2B");
+        self.request(Method::GET, &format!("{path}&source={guest}"), None::<()>).await
     }
 
     async fn send_command(&self, name: &str, request: &CommandRequest) -> ApiResult<CommandReport> {

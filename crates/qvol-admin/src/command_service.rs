@@ -6,18 +6,25 @@ use std::time::Duration;
 use qvol_catalog::{IntentError, Operation, OperationReply};
 use qvol_core::{
     Call, CallError, Command, CommandAction, CommandOutcome, DeleteCondition, NodeId,
-    ReplicaCondition, Reply, VolumeCall, VolumeLocation, VolumeSelector,
+    ReplicaCondition, Reply, VolumeCall, VolumeLocation, VolumeSelector, WriterState,
 };
 
-use crate::{commands::CommandTarget, maintenance::find_host, service::Service, *};
+use crate::{
+    commands::CommandTarget, service::Service, survey::Survey, surveyed_volume::SurveyedVolume,
+    writer_commands::derive_guest_id, *,
+};
 
 /// Covers a takeover, and leaves room within the client's timeout for a query.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
 
-impl CommandTarget for Service {
-    async fn read_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion> {
-        let (survey, volume) = self.cluster.select_volume(selector).await?;
+impl Service {
+    /// Also returns the writer's state, if a majority has confirmed it.
+    async fn confirm_version(
+        &self,
+        survey: &Survey,
+        volume: SurveyedVolume,
+    ) -> ApiResult<(VolumeVersion, Option<WriterState>)> {
         let id = volume.location.volume;
         // A diverged copy's indexes are not the volume's.
         let mut copies = survey.list_copies(id);
@@ -28,6 +35,8 @@ impl CommandTarget for Service {
             nodes: volume.location.nodes.iter().map(|node| survey.get_name(*node)).collect(),
             has_writer: false,
             writer_generation: 0,
+            guest_id: None,
+            successor: None,
             is_attached: false,
             tail: copies
                 .iter()
@@ -37,17 +46,41 @@ impl CommandTarget for Service {
         };
         let call = Call::Volume(volume.location, VolumeCall::GetStatus);
         match self.cluster.call(call, CONFIRMATION_TIMEOUT).await {
-            Ok(Reply::Volume(status)) => Ok(VolumeVersion {
-                version: Some(status.config.version),
-                has_writer: status.config.has_writer(),
-                writer_generation: status.config.writer_generation,
-                is_attached: !status.frontends.is_empty(),
-                commit_index: status.commit_index,
-                ..unconfirmed
-            }),
-            Err(CallError::Deleted) => Err(ApiError::volume_not_found(&selector.to_string())),
-            _ => Ok(unconfirmed),
+            Ok(Reply::Volume(status)) => {
+                let writer = &status.config.writer;
+                let version = VolumeVersion {
+                    version: Some(status.config.version),
+                    has_writer: writer.has_holder(),
+                    writer_generation: writer.generation,
+                    guest_id: writer.guest_id.clone(),
+                    successor: writer.successor.as_ref().map(|it| it.name.to_string()),
+                    is_attached: !status.frontends.is_empty(),
+                    commit_index: status.commit_index,
+                    ..unconfirmed
+                };
+                Ok((version, Some(writer.clone())))
+            }
+            Err(CallError::Deleted) => Err(ApiError::volume_not_found(&volume.report.name)),
+            _ => Ok((unconfirmed, None)),
         }
+    }
+}
+
+impl CommandTarget for Service {
+    async fn read_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion> {
+        let (survey, volume) = self.cluster.select_volume(selector).await?;
+        Ok(self.confirm_version(&survey, volume).await?.0)
+    }
+
+    async fn plan_migration(&self, source: &GuestExport) -> ApiResult<MigrationPlan> {
+        let name = &source.volume_name;
+        let (survey, volume) = self.cluster.select_volume(&source.to_selector()).await?;
+        let (expected, writer) = self.confirm_version(&survey, volume).await?;
+        let writer = writer.ok_or_else(|| ApiError::lacks_majority(name))?;
+        let guest = writer.plan_migration(&source.guest).map_err(|refusal| {
+            ApiError::refused(refusal.describe(name, |node| survey.get_name(node)))
+        })?;
+        Ok(MigrationPlan { expected, guest_export: GuestExport { guest, ..source.clone() } })
     }
 
     async fn send_command(&self, name: &str, request: &CommandRequest) -> ApiResult<CommandReport> {
@@ -67,10 +100,13 @@ impl CommandTarget for Service {
             RequestedAction::FenceWriter => CommandAction::FenceWriter,
             RequestedAction::SetLimits(request) => CommandAction::SetLimits((*request).try_into()?),
             RequestedAction::Cancel => CommandAction::Cancel,
-            RequestedAction::Handover(HandoverRequest { to, client }) => CommandAction::Handover {
-                to: self.find_frontend(to.as_deref()).await?,
-                client: client.as_deref().map(str::parse).transpose().map_err(ApiError::invalid)?,
-            },
+            RequestedAction::Handover(_) => {
+                CommandAction::Handover { guest_id: derive_guest_id(request) }
+            }
+            RequestedAction::Migrate { source } => {
+                CommandAction::Migrate { source: source.parse().map_err(ApiError::invalid)? }
+            }
+            RequestedAction::CancelMigration => CommandAction::CancelMigration,
             RequestedAction::Unfence(clients) => {
                 let clients = clients.iter().map(|client| client.parse());
                 CommandAction::Unfence(
@@ -103,14 +139,6 @@ impl Service {
         let nodes = version.nodes.iter().map(|name| NodeId::from_name(name));
         let nodes = nodes.filter(|node| hosts.contains_key(node)).collect();
         Ok(VolumeLocation { volume: version.id, nodes })
-    }
-
-    /// A `qvol attach` frontend is not a host, so reports name it by its id.
-    pub async fn find_frontend(&self, name: Option<&str>) -> ApiResult<Option<NodeId>> {
-        let Some(name) = name else { return Ok(None) };
-        let frontend = name.parse().ok().filter(|id: &NodeId| id.is_frontend());
-        let host = find_host(&self.cluster.get_catalog().await?, name);
-        host.or_else(|error| frontend.ok_or(error)).map(Some)
     }
 
     async fn queue_delete(

@@ -4,14 +4,15 @@
 use std::time::Duration;
 
 use qvol_core::{CommandId, ConfigVersion, VolumeId, VolumeSelector};
+use qvol_transport::credentials::Permission;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use crate::*;
 
-/// Each takeover or membership step between the read and the command costs an attempt.
-const MAX_ATTEMPT_COUNT: usize = 8;
+/// Each takeover, membership step or guest's handshake between the read and the command costs an attempt.
+pub(crate) const MAX_ATTEMPT_COUNT: usize = 8;
 /// A client that has just exited is recorded until its frontend has released it.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,8 +30,14 @@ pub struct VolumeVersion {
     pub nodes: Vec<String>,
     /// A writer is recorded, whether or not it is connected.
     pub has_writer: bool,
-    /// Counts the changes of the writer and of the fenced clients.
+    /// Counts the changes of the writer, of its connection and of the fenced clients.
     pub writer_generation: u64,
+    /// The ID that guests must have. Null until a guest writes or migrates, or a handover.
+    #[serde(default)]
+    pub guest_id: Option<String>,
+    /// The `ID+N` of a declared migration's destination.
+    #[serde(default)]
+    pub successor: Option<String>,
     /// A frontend has the volume open.
     pub is_attached: bool,
     /// The highest index that a host which answered knows to be committed.
@@ -59,12 +66,37 @@ pub enum RequestedAction {
     /// Refused if a writer is recorded. Without a `version` it waits in the store for a majority, and
     /// is dropped if the volume has a write past `commit_index`.
     ForceDelete,
+    /// Replaces `guest_id`, which revokes every guest's options, and frees the writer role.
     Handover(HandoverRequest),
+    /// Declares the destination that the migration's plan names.
+    Migrate {
+        /// The `ID[+N]` at the end of the source's export name.
+        source: String,
+    },
+    /// Fences the declared destination.
+    CancelMigration,
     /// Ends the fences of these clients, which must never run again.
     Unfence(Vec<String>),
     SetLimits(LimitsRequest),
     /// Keeps the command with the same `id` and `expected` from taking effect, and returns its outcome.
     Cancel,
+}
+
+impl RequestedAction {
+    pub(crate) fn get_permission(&self) -> Permission {
+        match self {
+            Self::Migrate { .. } | Self::CancelMigration | Self::Cancel => {
+                Permission::DeclareMigration
+            }
+            _ => Permission::Administer,
+        }
+    }
+}
+
+impl CommandRequest {
+    pub(crate) fn new(expected: &VolumeVersion, action: RequestedAction) -> Self {
+        Self { id: CommandId(fastrand::u64(..)), expected: expected.clone(), action }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -91,21 +123,20 @@ impl From<qvol_core::CommandOutcome> for CommandReport {
 /// The API's operations, over HTTP or within the node.
 pub(crate) trait CommandTarget {
     async fn read_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion>;
+    async fn plan_migration(&self, source: &GuestExport) -> ApiResult<MigrationPlan>;
     async fn send_command(&self, name: &str, request: &CommandRequest) -> ApiResult<CommandReport>;
     async fn cancel_create(&self, name: &str) -> ApiResult<()>;
 }
 
 /// If the command gets no answer, cancels it, which also tells whether it took effect.
-async fn decide_command(
+pub(crate) async fn decide_command(
     target: &impl CommandTarget,
     name: &str,
-    expected: &VolumeVersion,
-    action: RequestedAction,
+    request: CommandRequest,
 ) -> ApiResult<CommandReport> {
-    let id = CommandId(fastrand::u64(..));
-    let request = CommandRequest { id, expected: expected.clone(), action };
+    let has_version = request.expected.version.is_some();
     match target.send_command(name, &request).await {
-        Err(error) if error.outcome == Some(Outcome::Unknown) && expected.version.is_some() => {
+        Err(error) if error.outcome == Some(Outcome::Unknown) && has_version => {
             let cancel = CommandRequest { action: RequestedAction::Cancel, ..request };
             target.send_command(name, &cancel).await.map_err(|cancel_error| {
                 if cancel_error.kind == ErrorKind::NotFound { cancel_error } else { error }
@@ -160,7 +191,7 @@ pub(crate) async fn delete_volume(
         if let Some(action) = action {
             attempt_count += 1;
             let is_fence = matches!(action, RequestedAction::FenceWriter);
-            match decide_command(target, name, &expected, action).await {
+            match decide_command(target, name, CommandRequest::new(&expected, action)).await {
                 Ok(CommandReport { outcome: Outcome::Done, .. }) if is_fence => has_fenced = true,
                 Ok(CommandReport { outcome: Outcome::Done, .. }) => return Ok(()),
                 Ok(CommandReport { refusal: Some(reason), .. }) if !is_forced => {
@@ -200,59 +231,103 @@ pub(crate) async fn delete_volume(
     fail(ApiError::refused("its config keeps changing. Stop its clients, and retry"), has_fenced)
 }
 
-/// Runs a handover, an unfence or a change of limits, on the volume that the first read found. Repeats
-/// the first two only while the writer and the fences are those of that read.
-pub(crate) async fn change_volume(
-    target: &impl CommandTarget,
-    selector: &VolumeSelector,
-    action: RequestedAction,
-) -> ApiResult<()> {
-    let name = &selector.name;
-    let (verb, noun) = match action {
-        RequestedAction::Unfence(_) => ("unfence clients of", "unfencing"),
-        RequestedAction::SetLimits(_) => ("set the limits of", "change of limits"),
-        _ => ("hand over", "handover"),
-    };
-    let first = target.read_version(selector).await?;
-    let selector = VolumeSelector { name: name.clone(), id: Some(first.id) };
-    let describe = |error: ApiError| {
+/// Names a command in error messages.
+#[derive(Clone, Copy)]
+pub(crate) struct Change<'a> {
+    pub volume: &'a str,
+    /// Completes "cannot ... NAME".
+    pub verb: &'static str,
+    pub noun: &'static str,
+}
+
+impl Change<'_> {
+    pub fn describe_error(self, error: ApiError) -> ApiError {
+        let Self { volume, verb, noun } = self;
         let message = match error.outcome {
             Some(Outcome::Unknown) => format!(
                 "the outcome is unknown, and the {noun} may take effect now or later: {error}. \
-                 See `qvol volume show {name}`"
+                 See `qvol volume show {volume}`"
             ),
-            _ => format!("cannot {verb} {name}: {error}"),
+            _ => format!("cannot {verb} {volume}: {error}"),
         };
         ApiError { message, ..error }.with_outcome(Outcome::Failed)
-    };
-    let mut expected = first.clone();
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        if expected.version.is_none() {
-            let cause = format!("it has no reachable majority; see `qvol volume show {name}`");
-            return Err(describe(ApiError::unavailable(cause)));
-        }
-        if expected.writer_generation != first.writer_generation
-            && !matches!(action, RequestedAction::SetLimits(_))
-        {
-            break;
-        }
-        match decide_command(target, name, &expected, action.clone()).await.map_err(describe)? {
-            CommandReport { outcome: Outcome::Done, .. } => return Ok(()),
+    }
+
+    pub fn describe_conflict(self) -> ApiError {
+        let cause = "its writer or config changed meanwhile";
+        let cause = format!("{cause}; see `qvol volume show {}`", self.volume);
+        self.describe_error(ApiError::refused(cause))
+    }
+
+    pub fn describe_supersession(self) -> ApiError {
+        let Self { volume, noun, .. } = self;
+        let message = format!(
+            "another command superseded the {noun} of {volume}, which may have taken effect \
+             before it, but cannot now; see `qvol volume show {volume}`"
+        );
+        ApiError::refused(message).with_outcome(Outcome::Superseded)
+    }
+
+    /// Returns `Done`, `Superseded`, or `Failed` if the volume has left the expected version.
+    pub async fn send_request(
+        self,
+        target: &impl CommandTarget,
+        request: CommandRequest,
+    ) -> ApiResult<Outcome> {
+        let result = match request.expected.version {
+            Some(_) => decide_command(target, self.volume, request).await,
+            None => Err(ApiError::lacks_majority(self.volume)),
+        };
+        match result.map_err(|error| self.describe_error(error))? {
             CommandReport { refusal: Some(reason), .. } => {
-                return Err(describe(ApiError::refused(reason)));
+                Err(self.describe_error(ApiError::refused(reason)))
             }
-            CommandReport { outcome: Outcome::Superseded, .. } => {
-                let message = format!(
-                    "another command superseded the {noun} of {name}, which may have taken effect \
-                     before it, but cannot now; see `qvol volume show {name}`"
-                );
-                return Err(ApiError::refused(message).with_outcome(Outcome::Superseded));
-            }
-            _ => expected = target.read_version(&selector).await.map_err(describe)?,
+            CommandReport { outcome, .. } => Ok(outcome),
         }
     }
-    let cause = format!("its writer or config changed meanwhile; see `qvol volume show {name}`");
-    Err(describe(ApiError::refused(cause)))
+
+    /// Reads the version that follows `previous`, of the same volume whichever has the name by now.
+    pub async fn read_next_version(
+        self,
+        target: &impl CommandTarget,
+        previous: &VolumeVersion,
+    ) -> ApiResult<VolumeVersion> {
+        let selector = VolumeSelector { name: self.volume.to_owned(), id: Some(previous.id) };
+        target.read_version(&selector).await.map_err(|error| self.describe_error(error))
+    }
+
+    /// Runs `action` on `first`, and repeats it on each later version that `is_equivalent` to that.
+    pub async fn run_action(
+        self,
+        target: &impl CommandTarget,
+        first: &VolumeVersion,
+        action: RequestedAction,
+        is_equivalent: impl Fn(&VolumeVersion) -> bool,
+    ) -> ApiResult<()> {
+        let mut expected = first.clone();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            match self.send_request(target, CommandRequest::new(&expected, action.clone())).await? {
+                Outcome::Done => return Ok(()),
+                Outcome::Superseded => return Err(self.describe_supersession()),
+                _ => expected = self.read_next_version(target, first).await?,
+            }
+            if expected.version.is_some() && !is_equivalent(&expected) {
+                break;
+            }
+        }
+        Err(self.describe_conflict())
+    }
+}
+
+pub(crate) async fn set_limits(
+    target: &impl CommandTarget,
+    selector: &VolumeSelector,
+    request: LimitsRequest,
+) -> ApiResult<()> {
+    let change =
+        Change { volume: &selector.name, verb: "set the limits of", noun: "change of limits" };
+    let first = target.read_version(selector).await?;
+    change.run_action(target, &first, RequestedAction::SetLimits(request), |_| true).await
 }
 
 #[cfg(test)]

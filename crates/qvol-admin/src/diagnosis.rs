@@ -7,8 +7,8 @@ use std::{
 };
 
 use qvol_core::{
-    CertificateExpiry, ClosedListener, HostStatus, Incident, IncidentKind, MAX_FENCE_COUNT,
-    MarkerState, REPLICA_COUNT, ReplicaCondition, ShardState, VolumeState,
+    CertificateExpiry, ClosedListener, HostStatus, Incident, IncidentKind, MarkerState,
+    REPLICA_COUNT, ReplicaCondition, ShardState, VolumeState,
 };
 
 use crate::{paths::PathFaults, survey::Survey, *};
@@ -97,8 +97,10 @@ impl Problem {
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | LeftoverVolume
             | VolumeDegraded | NodeIsolated | DiskSpaceLow | CertificateExpiring | ClockWrong
-            | MajorityInOneRack => Severity::Warning,
-            VolumeRebuilding | HostDraining | EmptyHostUnreachable => Severity::Info,
+            | MajorityInOneRack | MigrationBlocked | UntaggedWriter => Severity::Warning,
+            VolumeRebuilding | HostDraining | EmptyHostUnreachable | MigrationDeclared => {
+                Severity::Info
+            }
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
     }
@@ -134,17 +136,7 @@ pub fn diagnose_volume(volume: &VolumeReport) -> Vec<Problem> {
             ),
         ));
     }
-    let fence_count = volume.fenced_clients.len();
-    if fence_count >= MAX_FENCE_COUNT / 2 {
-        problems.push(Problem::new(
-            ProblemKind::TooManyFences,
-            format!("volume {name}"),
-            format!(
-                "{fence_count} clients are fenced; at {MAX_FENCE_COUNT}, no writer can be displaced"
-            ),
-            format!("run `qvol volume unfence {name} CLIENT...` for those that no longer run"),
-        ));
-    }
+    problems.extend(crate::writer_reports::diagnose_writer(volume));
     problems
 }
 
@@ -413,8 +405,8 @@ fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
             problems.push(Problem::new(
                 ProblemKind::WriterDisplaced,
                 format!("volume {name}"),
-                format!("a client on {node} is fenced, because another writer took over"),
-                format!("stop that client. If no other has written, `qvol volume handover {name} --client CLIENT` lets it go on"),
+                format!("a client on {node} is fenced, by a handover or a migration"),
+                "stop that client: its memory may be older than the volume".into(),
             ));
         }
         if let Some(age) = attachment.oldest_request_age.filter(|a| *a >= STALL_THRESHOLD) {

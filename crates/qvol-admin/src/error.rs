@@ -73,6 +73,10 @@ impl ApiError {
         Self { kind: ErrorKind::Unavailable, message: message.into(), outcome: None }
     }
 
+    pub(crate) fn lacks_majority(name: &str) -> Self {
+        Self::unavailable(format!("it has no reachable majority; see `qvol volume show {name}`"))
+    }
+
     /// Keeps an outcome that is set already.
     pub(crate) fn with_outcome(self, outcome: Outcome) -> Self {
         Self { outcome: self.outcome.or(Some(outcome)), ..self }

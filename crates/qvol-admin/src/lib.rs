@@ -36,6 +36,8 @@ mod surveyed_volume;
 mod uri;
 mod usage;
 mod voter_watch;
+mod writer_commands;
+mod writer_reports;
 
 pub use certificates::{CertificateReport, ConnectedClient};
 pub use client::Client;
@@ -45,5 +47,6 @@ pub use error::*;
 pub use recovery::{AbandonmentPlan, CopyReport, RecoveryPlan, RecoveryReport};
 pub use report::*;
 pub use server::{FutureListener, ServerOptions, serve};
-pub use uri::{Bus, Endpoint, GuestDisk};
+pub use uri::{Bus, Endpoint, GuestDisk, GuestExport, format_guest_id};
 pub use usage::*;
+pub use writer_commands::{HandoverReport, MigrationPlan};

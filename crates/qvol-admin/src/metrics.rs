@@ -68,6 +68,7 @@ impl Collector for Snapshot {
                 "volume",
                 self.volumes_without_voters.iter().map(|name| (name.as_str(), 1.0)),
             )?;
+            write_clients(&mut writer, host)?;
             write_usage(&mut writer, host)?;
             write_counters(&mut writer, host)?;
         }
@@ -288,10 +289,30 @@ fn write_volumes(
     let displaced = host.attachments.iter().filter(|attachment| attachment.is_displaced);
     writer.write_gauges(
         "volume_writer_displaced",
-        "1 while a client here is fenced because another writer took over.",
+        "1 while a client here is fenced by a handover or a migration.",
         "volume",
         displaced.map(|attachment| (&*attachment.name, 1.0)),
     )
+}
+
+/// A volume whose value is 0 has no sample.
+fn write_clients(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
+    let mut write_gauges = |name, help, get_value: fn(&qvol_core::VolumeStatus) -> usize| {
+        let values = host.volumes.iter().map(|it| (&*it.config.name, get_value(it) as f64));
+        writer.write_gauges(name, help, "volume", values.filter(|(_, value)| *value > 0.0))
+    };
+    write_gauges("volume_fences", "Fenced clients of a volume controlled here.", |volume| {
+        volume.config.writer.fences.len()
+    })?;
+    write_gauges("volume_migration_declared", "1 while its guest has a successor.", |volume| {
+        volume.config.writer.successor.is_some().into()
+    })?;
+    write_gauges("volume_migration_blockers", "Fences with its guest's name.", |volume| {
+        crate::writer_reports::list_migration_blockers(&volume.config.writer).count()
+    })?;
+    write_gauges("volume_untagged_writer", "1 after its TCP writers lacked a +TAG.", |volume| {
+        volume.untagged_writer.is_some().into()
+    })
 }
 
 fn write_counters(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {

@@ -166,9 +166,19 @@ pub struct VolumeReport {
     pub frontends: Vec<String>,
     /// The clients that hold the writer role, connected or not.
     pub writing_clients: Vec<String>,
-    /// Former writers, whose requests fail. Oldest first.
+    /// Former writers and destinations that have not ended. Oldest first.
     pub fenced_clients: Vec<String>,
     pub connected_clients: Vec<String>,
+    /// The ID that guests must have. Null until a guest writes or migrates, or a handover.
+    pub guest_id: Option<String>,
+    /// The destination of a declared migration.
+    pub successor: Option<SuccessorReport>,
+    /// The fenced clients with the writer's name. Each keeps it from migrating.
+    pub migration_blockers: Vec<String>,
+    /// A TCP client at this address has recently written through several connections without a `+TAG`.
+    pub untagged_writer: Option<String>,
+    /// The volume was recovered, and takes writes only through export names with its id.
+    pub requires_volume_id: bool,
     pub replicas: Vec<ReplicaReport>,
     /// The hosts of former members that may hold the only intact copy of a block.
     #[serde(default)]
@@ -183,6 +193,15 @@ pub struct VolumeReport {
     pub usage: Option<crate::UsageReport>,
     /// Recent takeovers and membership changes, oldest first. Empty in lists.
     pub events: Vec<EventReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SuccessorReport {
+    /// The `ID+N` at the end of its export name.
+    pub name: String,
+    /// This and `frontend` are null until it connects.
+    pub client: Option<String>,
+    pub frontend: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -310,12 +329,15 @@ pub enum ProblemKind {
     ClockWrong,
     WriterDisplaced,
     TooManyFences,
+    MigrationBlocked,
+    UntaggedWriter,
     ReplicaRetained,
     DrainBlocked,
     LeftoverVolume,
     VolumeDegraded,
     MajorityInOneRack,
     VolumeRebuilding,
+    MigrationDeclared,
     HostDraining,
     EmptyHostUnreachable,
 }
@@ -385,12 +407,7 @@ pub struct MoveRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct HandoverRequest {
-    /// The frontend of the next writer. If one fenced client is connected there, it becomes the writer.
-    pub to: Option<String>,
-    /// The next writer, as the volume's report lists it. Its fence ends.
-    pub client: Option<String>,
-}
+pub struct HandoverRequest {}
 
 /// The hosts that a call to several hosts did and did not take effect on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -10,7 +10,12 @@ use qvol_core::{
     ReplicaStatus, ShardState, VolumeConfig, VolumeId, VolumeLocation, VolumeState, VolumeStatus,
 };
 
-use crate::{names::NameGroup, surveyed_volume::SurveyedVolume, *};
+use crate::{
+    names::NameGroup,
+    surveyed_volume::SurveyedVolume,
+    writer_reports::{describe_successor, format_clients, list_migration_blockers},
+    *,
+};
 
 /// The local node's cached catalog, and the status of each host that answered.
 pub struct Survey {
@@ -170,6 +175,7 @@ impl Survey {
         };
         let connected_clients = controller.iter().flat_map(|status| &status.connected_clients);
         let frontends = controller.iter().flat_map(|status| &status.frontends);
+        let writer = &config.writer;
         let report = VolumeReport {
             name: config.name.clone(),
             id: config.volume.to_string(),
@@ -179,20 +185,16 @@ impl Survey {
             epoch: config.version.epoch.number,
             generation: config.version.generation,
             controller: controller.map(|_| self.get_name(config.version.epoch.node)),
-            writer: config.writer.as_ref().map(|writer| self.get_name(writer.attachment.frontend)),
+            writer: writer.get_holder_session().map(|session| self.get_name(session.frontend)),
             frontends: frontends.map(|node| self.get_name(*node)).collect(),
-            writing_clients: config
-                .list_writing_clients()
-                .iter()
-                .map(ToString::to_string)
-                .collect(),
-            fenced_clients: config
-                .fenced_clients
-                .iter()
-                .filter(|fence| fence.is_in_effect() || !fence.is_current)
-                .map(|fence| fence.client.to_string())
-                .collect(),
+            writing_clients: format_clients(&writer.holders),
+            fenced_clients: format_clients(&writer.fences),
             connected_clients: connected_clients.map(ToString::to_string).collect(),
+            guest_id: writer.guest_id.clone(),
+            successor: writer.successor.as_ref().map(|it| describe_successor(self, it)),
+            migration_blockers: format_clients(list_migration_blockers(writer)),
+            untagged_writer: controller.and_then(|it| it.untagged_writer).map(|it| it.to_string()),
+            requires_volume_id: writer.requires_volume_id,
             replicas,
             retained_nodes: config
                 .retained
@@ -318,6 +320,11 @@ impl Survey {
             writing_clients: Vec::new(),
             fenced_clients: Vec::new(),
             connected_clients: Vec::new(),
+            guest_id: None,
+            successor: None,
+            migration_blockers: Vec::new(),
+            untagged_writer: None,
+            requires_volume_id: false,
             replicas: replicas.collect(),
             retained_nodes: Vec::new(),
             is_moving: false,

@@ -1,7 +1,10 @@
 //! How clients name an export: as an NBD URI, as QEMU options and as libvirt XML.
 
+use std::{fmt, str::FromStr};
+
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use qvol_core::{BLOCK_SIZE, NodeId, VolumeId};
+use qvol_core::{BLOCK_SIZE, GuestName, NodeId, VolumeId, VolumeSelector};
+use serde::{Deserialize, Serialize};
 
 /// QEMU holds requests for this long while it reconnects, and fails them afterwards. Its default,
 /// 0, would turn every restart of a node into I/O errors.
@@ -12,6 +15,66 @@ const OPEN_TIMEOUT_SECONDS: u32 = 30;
 const MAX_SERIAL_LENGTH: usize = 20;
 const URI_ESCAPES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/').remove(b'@');
+
+/// In a path, unlike in a query string, no parser takes `+` for a space.
+const EXPORT_ESCAPES: &AsciiSet = &URI_ESCAPES.remove(b'+');
+
+/// Returns a guest ID that is made of the low 48 bits of `bits`.
+pub fn format_guest_id(bits: u64) -> String {
+    format!("guest-{:012x}", bits % (1 << 48))
+}
+
+/// A guest's export name: `NAME:VOLUME_ID@ID[+N]`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct GuestExport {
+    pub volume_name: String,
+    pub volume_id: VolumeId,
+    pub guest: GuestName,
+}
+
+impl GuestExport {
+    pub fn to_selector(&self) -> VolumeSelector {
+        VolumeSelector { name: self.volume_name.clone(), id: Some(self.volume_id) }
+    }
+}
+
+impl fmt::Display for GuestExport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}@{}", self.to_selector(), self.guest)
+    }
+}
+
+impl FromStr for GuestExport {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse_parts = || {
+            let (volume, guest) = text.split_once('@')?;
+            let (name, id) = volume.split_once(':')?;
+            qvol_core::validate_name(name).ok()?;
+            let (volume_id, guest) = (id.parse().ok()?, guest.parse().ok()?);
+            Some(Self { volume_name: name.to_owned(), volume_id, guest })
+        };
+        parse_parts().ok_or_else(|| {
+            format!("{text:.200?} is not a guest's export name, NAME:VOLUME_ID@ID[+N]")
+        })
+    }
+}
+
+impl TryFrom<String> for GuestExport {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<GuestExport> for String {
+    fn from(export: GuestExport) -> Self {
+        export.to_string()
+    }
+}
 
 #[derive(Clone, Debug)]
 pub enum Endpoint {
@@ -36,7 +99,7 @@ impl Endpoint {
 
     pub fn format_uri(&self, export_name: &str) -> String {
         let encode = |text: &str| utf8_percent_encode(text, URI_ESCAPES).to_string();
-        let name = encode(export_name);
+        let name = utf8_percent_encode(export_name, EXPORT_ESCAPES);
         match self {
             Self::Unix { path } => format!("nbd+unix:///{name}?socket={}", encode(path)),
             Self::Tcp { host, port, tls_directory } => {
@@ -69,36 +132,30 @@ pub enum Bus {
     Scsi,
 }
 
-/// A guest's disk. Its export name pins the volume's id, and names the guest.
+/// A guest's disk.
 ///
 /// The device has no write cache, since an answered write is durable, and 4 KiB physical blocks, so
 /// that the guest avoids partial blocks. Its logical blocks stay at 512 bytes, on which partition
 /// tables and file systems depend.
 #[derive(Clone, Debug)]
 pub struct GuestDisk {
-    pub volume_name: String,
-    pub volume_id: VolumeId,
-    pub client_id: String,
+    pub export: GuestExport,
     pub endpoint: Endpoint,
     pub bus: Bus,
 }
 
 impl GuestDisk {
-    pub fn format_export_name(&self) -> String {
-        format!("{}:{}@{}", self.volume_name, self.volume_id, self.client_id)
-    }
-
     /// QEMU limits a node name to 31 characters, and a volume's name may be longer.
     fn format_node_name(&self) -> String {
-        format!("qvol-{}", NodeId::from_name(&self.volume_name))
+        format!("qvol-{}", NodeId::from_name(&self.export.volume_name))
     }
 
     /// Derived from the name, so that the guest's `/dev/disk/by-id` outlives `volume recover`.
     fn format_serial(&self) -> String {
-        if self.volume_name.len() <= MAX_SERIAL_LENGTH {
-            self.volume_name.clone()
+        if self.export.volume_name.len() <= MAX_SERIAL_LENGTH {
+            self.export.volume_name.clone()
         } else {
-            NodeId::from_name(&self.volume_name).to_string()
+            NodeId::from_name(&self.export.volume_name).to_string()
         }
     }
 
@@ -115,10 +172,7 @@ impl GuestDisk {
                 escape_qemu_option(host)
             ),
         };
-        self.build_qemu_arguments(
-            "-blockdev",
-            &format!("{server},export={}", self.format_export_name()),
-        )
+        self.build_qemu_arguments("-blockdev", &format!("{server},export={}", self.export))
     }
 
     /// Returns [`Self::list_qemu_arguments`] as one line for a shell.
@@ -128,7 +182,7 @@ impl GuestDisk {
     pub fn format_qemu_command_line(&self) -> String {
         let arguments = match &self.endpoint {
             Endpoint::Unix { path } if needs_quotes(path) => {
-                let uri = self.endpoint.format_uri(&self.format_export_name());
+                let uri = self.endpoint.format_uri(&self.export.to_string());
                 self.build_qemu_arguments("-drive", &format!("if=none,file={uri}"))
             }
             _ => self.list_qemu_arguments(),
@@ -187,7 +241,7 @@ impl GuestDisk {
             Bus::Virtio => "bus='virtio'",
             Bus::Scsi => "bus='scsi' rotation_rate='1'",
         };
-        let (name, serial) = (self.format_export_name(), self.format_serial());
+        let (name, serial) = (&self.export, self.format_serial());
         let target_device = escape_xml(target_device);
         format!(
             "<disk type='network' device='disk'>

@@ -32,7 +32,7 @@ pub fn read_identity(path: &Path) -> anyhow::Result<Identity> {
 
 /// Uses this machine's certificate with the most permissions. A host asks its own node first.
 pub fn connect_client(config: &Config) -> anyhow::Result<Client> {
-    let mut roles = [Role::Admin, Role::Host, Role::Monitor].into_iter();
+    let mut roles = [Role::Admin, Role::Host, Role::Frontend, Role::Monitor].into_iter();
     let role = roles.find(|role| config.get_credentials_directory(*role).exists());
     let tls_config = config.load_credentials(role.unwrap_or(Role::Admin))?.build_client_config();
     let mut addresses = config.list_admin_addresses();

@@ -5,6 +5,7 @@ mod config;
 mod credentials;
 mod dev;
 mod files;
+mod libvirt;
 mod runtime;
 mod store_files;
 
@@ -39,6 +40,8 @@ enum Command {
     Node(commands::node::NodeArgs),
     /// Run an NBD frontend whose clients outlive the failure of any node
     Attach(commands::attach::AttachArgs),
+    /// Declare libvirt's live migrations. libvirtd runs it, through /etc/libvirt/hooks/qemu.d/qvol
+    LibvirtHook(libvirt::hook::HookArgs),
     /// Create a cluster's CA and config
     Init(commands::init::InitArgs),
     /// Print the config and a new certificate for a host, to be piped to `qvol join` there
@@ -76,6 +79,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Host(arguments) => arguments.run(&load_config()?),
         Command::Node(arguments) => arguments.run(&load_config()?),
         Command::Attach(arguments) => arguments.run(&load_config()?),
+        Command::LibvirtHook(arguments) => arguments.run(load_config),
         Command::Init(arguments) => arguments.run(config_path),
         Command::Invite(arguments) => arguments.run(&load_config()?),
         Command::Join(arguments) => arguments.run(config_path),

@@ -3,13 +3,16 @@
 use std::{cell::RefCell, collections::VecDeque};
 
 use super::*;
+use crate::writer_commands::*;
 
 const VOLUME: VolumeId = VolumeId(7);
+/// In place of a count of handovers: the first request has taken effect.
+const OWN_HANDOVER: u64 = u64::MAX;
 
 /// Each read finds a later version. A reply of [`Outcome::Unknown`] is a timeout.
 #[derive(Default)]
 struct ScriptedTarget {
-    /// `has_writer` and `writer_generation` of each read.
+    /// `has_writer` and the count of other callers' handovers, for each read.
     reads: RefCell<VecDeque<(bool, u64)>>,
     replies: RefCell<VecDeque<Outcome>>,
     requests: RefCell<Vec<CommandRequest>>,
@@ -34,17 +37,32 @@ impl CommandTarget for ScriptedTarget {
     async fn read_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion> {
         let generation = self.requests.borrow().len() as u64;
         assert_eq!(selector.id, (generation > 0).then_some(VOLUME));
-        let (has_writer, writer_generation) = self.reads.borrow_mut().pop_front().unwrap();
+        let (has_writer, handover_count) = self.reads.borrow_mut().pop_front().unwrap();
+        let guest_id = match handover_count {
+            OWN_HANDOVER => derive_guest_id(&self.requests.borrow()[0]),
+            _ => format_guest_id(handover_count),
+        };
         Ok(VolumeVersion {
             id: VOLUME,
             version: Some(ConfigVersion { generation, ..ConfigVersion::default() }),
             nodes: Vec::new(),
             has_writer,
-            writer_generation,
+            writer_generation: generation,
+            guest_id: Some(guest_id),
+            successor: None,
             is_attached: false,
             tail: None,
             commit_index: 0,
         })
+    }
+
+    async fn plan_migration(&self, source: &GuestExport) -> ApiResult<MigrationPlan> {
+        let attempt_count = self.requests.borrow().len() as u64;
+        let id = (attempt_count > 0).then_some(VOLUME);
+        let expected = self.read_version(&VolumeSelector { id, ..source.to_selector() }).await?;
+        let mut guest_export = source.clone();
+        guest_export.guest.suffix = attempt_count + 1;
+        Ok(MigrationPlan { expected, guest_export })
     }
 
     async fn send_command(&self, _: &str, request: &CommandRequest) -> ApiResult<CommandReport> {
@@ -92,12 +110,38 @@ async fn delete_whose_cancel_times_out_too_is_unknown() {
 }
 
 #[tokio::test]
-async fn handover_is_repeated_only_while_the_writer_is_unchanged() {
-    for (second_generation, expected) in [(0, None), (1, Some(Outcome::Failed))] {
-        let reads = [(true, 0), (true, second_generation)];
-        let target = ScriptedTarget::new(&reads, &[Outcome::Failed, Outcome::Done]);
-        let action = RequestedAction::Handover(HandoverRequest { to: None, client: None });
-        let result = change_volume(&target, &"vm".into(), action).await;
-        assert_eq!(result.err().and_then(|error| error.outcome), expected);
+async fn handover_is_repeated_only_while_the_guest_id_is_unchanged() {
+    use Outcome::*;
+    for (first_reply, second_read, expected) in [
+        (Failed, 0, Ok(1)),
+        (Failed, 1, Err(Failed)),
+        (Superseded, 0, Ok(1)),
+        (Superseded, OWN_HANDOVER, Ok(0)),
+        (Superseded, 1, Err(Superseded)),
+    ] {
+        let target = ScriptedTarget::new(&[(true, 0), (true, second_read)], &[first_reply, Done]);
+        let result = hand_over_volume(&target, &"vm".into()).await;
+        let requests = target.requests.borrow();
+        assert_eq!(
+            result.map(|export| export.guest.id).map_err(|error| error.outcome.unwrap()),
+            expected.map(|index: usize| derive_guest_id(&requests[index])),
+        );
     }
+}
+
+#[tokio::test]
+async fn reused_command_id_derives_another_guest_id() {
+    let target = ScriptedTarget::new(&[(true, 0); 2], &[Outcome::Failed, Outcome::Done]);
+    hand_over_volume(&target, &"vm".into()).await.unwrap();
+    let requests = target.requests.borrow();
+    let reused = CommandRequest { id: requests[0].id, ..requests[1].clone() };
+    assert_ne!(derive_guest_id(&requests[0]), derive_guest_id(&reused));
+}
+
+#[tokio::test]
+async fn migration_returns_the_name_of_the_attempt_that_took_effect() {
+    use Outcome::*;
+    let target = ScriptedTarget::new(&[(true, 0); 3], &[Failed, Superseded, Done]);
+    let source = "vm:0000000000000007@guest".parse().unwrap();
+    assert_eq!(declare_migration(&target, &source).await.unwrap().guest.to_string(), "guest+3");
 }

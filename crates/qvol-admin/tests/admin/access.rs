@@ -13,7 +13,7 @@ fn api_needs_an_admin_certificate_of_this_cluster() {
     let anonymous = server.build_anonymous_request("/v1/node").output().unwrap();
     assert!(!anonymous.status.success() && anonymous.stdout.is_empty(), "{anonymous:?}");
     for credentials in [
-        issue_credentials(&server.directory, Role::Frontend),
+        issue_credentials(&server.directory, Role::NbdClient),
         issue_credentials(&other.directory, Role::Admin),
     ] {
         let client = Client::new(vec![server.address.clone()], credentials.build_client_config());
@@ -64,7 +64,9 @@ fn bad_requests_get_a_json_error_and_change_nothing() {
         ("PUT", "/v1/volumes/vm/move", r#"{"from":"host1","too":"host3"}"#, "invalid"),
         ("PUT", "/v1/volumes/vm/move", r#"{"from":"host1","to":"host9"}"#, "not_found"),
         ("PUT", "/v1/volumes/vm/move", r#"{"from":"host3"}"#, "refused"),
-        ("POST", "/v1/volumes/vm/handover", r#"{"to":"abc"}"#, "not_found"),
+        ("POST", "/v1/volumes/vm/handover", r#"{"to":"abc"}"#, "invalid"),
+        ("GET", "/v1/volumes/vm/migration?source=guest", "", "invalid"),
+        ("GET", "/v1/volumes/vm/migration?id=00000000000000ff&source=guest+1", "", "invalid"),
         ("PUT", "/v1/volumes/vm/limits", "{}", "invalid"),
         ("PUT", "/v1/volumes/vm/limits", r#"{"iops":1}"#, "invalid"),
         ("PUT", "/v1/volumes/vm/limits", r#"{"iops":100,"bandwidth":1}"#, "invalid"),

@@ -110,6 +110,7 @@ impl Fleet {
                 complete_index: COMMIT_INDEX,
             })),
             connected_clients: Vec::new(),
+            untagged_writer: None,
             usage: None,
             frontends: Vec::new(),
             failed_read_count: 0,

@@ -1,13 +1,12 @@
 //! Escaping in URIs, QEMU options and XML. `qvol`'s tests pass them to real clients.
 
 use qvol_admin::{Bus, Endpoint, GuestDisk};
-use qvol_core::VolumeId;
 
 use crate::assert_contains;
 
 fn build_disk(endpoint: Endpoint) -> GuestDisk {
-    let (volume_name, client_id) = ("vm".into(), "guest1".into());
-    GuestDisk { volume_name, volume_id: VolumeId(255), client_id, endpoint, bus: Bus::Virtio }
+    let export = "vm:00000000000000ff@guest1".parse().unwrap();
+    GuestDisk { export, endpoint, bus: Bus::Virtio }
 }
 
 #[test]
@@ -38,8 +37,8 @@ fn ipv6_host_has_brackets_only_in_the_uri() {
 #[test]
 fn long_names_with_one_prefix_get_distinct_serials_that_fit_the_device() {
     let serials = ["1", "2"].map(|suffix| {
-        let disk = build_disk(Endpoint::Unix { path: "/nbd.sock".into() });
-        let disk = GuestDisk { volume_name: "a".repeat(62) + suffix, ..disk };
+        let mut disk = build_disk(Endpoint::Unix { path: "/nbd.sock".into() });
+        disk.export.volume_name = "a".repeat(62) + suffix;
         let device = disk.list_qemu_arguments().remove(3);
         device.split(',').find_map(|option| option.strip_prefix("serial=")).unwrap().to_owned()
     });

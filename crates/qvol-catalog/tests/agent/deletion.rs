@@ -159,7 +159,7 @@ fn command_with_the_id_of_an_earlier_command_fails_and_writes_no_tombstone() {
     let (mut cluster, location) = start_cluster();
     let delete = cluster.plan_delete(0, "disk", false);
     let Operation::SendDeleteCommand { command, .. } = &delete else { panic!("{delete:?}") };
-    let handover = CommandAction::Handover { to: None, client: None };
+    let handover = CommandAction::Handover { guest_id: "next".into() };
     for (action, expected) in [
         (CommandAction::FenceWriter, CommandOutcome::Done),
         (CommandAction::FenceWriter, CommandOutcome::Done),

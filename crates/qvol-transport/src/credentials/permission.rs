@@ -6,6 +6,8 @@ use super::Role;
 pub enum Permission {
     /// Admin API: the requests that change nothing.
     ReadStatus,
+    /// Admin API: to declare or cancel a live migration, as a hypervisor's libvirt hook does.
+    DeclareMigration,
     /// Admin API: every other request.
     Administer,
     /// NBD over TLS.
@@ -20,9 +22,9 @@ impl Role {
     pub fn has_permission(self, permission: Permission) -> bool {
         use Permission::*;
         let permissions: &[Permission] = match self {
-            Self::Host => &[RunNode, RunFrontend, ReadStatus],
-            Self::Frontend => &[RunFrontend],
-            Self::Admin => &[Administer, ReadStatus],
+            Self::Host => &[RunNode, RunFrontend, ReadStatus, DeclareMigration],
+            Self::Frontend => &[RunFrontend, ReadStatus, DeclareMigration],
+            Self::Admin => &[Administer, ReadStatus, DeclareMigration],
             Self::Monitor => &[ReadStatus],
             Self::NbdClient => &[UseNbd],
         };

@@ -2,6 +2,7 @@
 
 mod create;
 mod delete;
+mod disk_options;
 mod limits;
 mod moving;
 mod recover;
@@ -61,8 +62,10 @@ enum VolumeCommand {
     Delete(delete::DeleteArgs),
     /// Move a replica to another host, without the store
     Move(moving::MoveArgs),
-    /// Fence the writer, so that another client can write
+    /// Fence the writer for good, and print the next guest's options
     Handover(writer::HandoverArgs),
+    /// Declare a guest's live migration, and print its destination's options
+    Migrate(writer::MigrateArgs),
     /// Remove the fences of clients that will never run again
     Unfence(writer::UnfenceArgs),
     /// Start to verify every replica against its checksums, and repair corrupt blocks
@@ -93,7 +96,8 @@ impl VolumeArgs {
             VolumeCommand::Set(arguments) => arguments.run(&client, output),
             VolumeCommand::Delete(arguments) => arguments.run(&client, output),
             VolumeCommand::Move(arguments) => arguments.run(&client, output),
-            VolumeCommand::Handover(arguments) => arguments.run(&client, output),
+            VolumeCommand::Handover(arguments) => arguments.run(config, &client, output),
+            VolumeCommand::Migrate(arguments) => arguments.run(config, &client, output),
             VolumeCommand::Unfence(arguments) => arguments.run(&client, output),
             VolumeCommand::Scrub { name } => {
                 output.print_broadcast(&client.start_scrub(&name)?, &format!("scrubbing {name}"))

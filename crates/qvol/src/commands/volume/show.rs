@@ -50,11 +50,13 @@ fn format_replica_state(replica: &ReplicaReport) -> String {
 
 fn format_clients(volume: &VolumeReport) -> Option<String> {
     let VolumeReport { writing_clients, fenced_clients, connected_clients, .. } = volume;
-    let others = connected_clients
-        .iter()
-        .filter(|client| !writing_clients.contains(client) && !fenced_clients.contains(client));
+    let successor = volume.successor.as_ref().map(|it| it.client.as_ref().unwrap_or(&it.name));
+    let readers = connected_clients.iter().filter(|client| {
+        !writing_clients.iter().chain(successor).chain(fenced_clients).any(|it| it == *client)
+    });
     let rows: Vec<_> = (writing_clients.iter().map(|client| (client, "writer")))
-        .chain(others.map(|client| (client, "reader")))
+        .chain(successor.map(|client| (client, "successor")))
+        .chain(readers.map(|client| (client, "reader")))
         .chain(fenced_clients.iter().map(|client| (client, "fenced")))
         .map(|(client, role)| {
             let is_connected = if connected_clients.contains(client) { "yes" } else { "no" };
@@ -73,6 +75,7 @@ pub fn format_volume(volume: &VolumeReport) -> String {
         ("Epoch", format!("{}, generation {}", volume.epoch, volume.generation)),
         ("Controller", format_optional(volume.controller.as_ref(), String::clone)),
         ("Writer", format_optional(volume.writer.as_ref(), String::clone)),
+        ("Guest ID", format_optional(volume.guest_id.as_ref(), String::clone)),
         ("Open on", join_names(&volume.frontends)),
         ("Limits", format_optional(volume.limits, format_limits)),
     ];

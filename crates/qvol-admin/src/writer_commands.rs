@@ -1,0 +1,117 @@
+//! The caller's side of the commands that change who may write: handover, migration and unfence.
+
+use qvol_core::{GuestName, NodeId, VolumeSelector};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{
+    commands::{Change, CommandTarget, MAX_ATTEMPT_COUNT},
+    *,
+};
+
+/// What a `migrate` command on `expected` declares.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MigrationPlan {
+    pub expected: VolumeVersion,
+    /// The destination's export name. It equals the source's if no guest runs with that name, and
+    /// the migration then needs no command.
+    #[schema(value_type = String)]
+    pub guest_export: GuestExport,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HandoverReport {
+    /// The export name of the next guest.
+    #[schema(value_type = String)]
+    pub guest_export: GuestExport,
+}
+
+/// Returns the ID that `request` sets if it is a handover. The caller cannot choose it, and no
+/// version occurs twice, so not even a reused command id brings a revoked ID back.
+pub(crate) fn derive_guest_id(request: &CommandRequest) -> String {
+    let input = serde_json::json!([request.id, request.expected.id, request.expected.version]);
+    format_guest_id(NodeId::from_name(&input.to_string()).0)
+}
+
+/// Is repeated only while the volume has the guest ID of the first read, so that it never revokes the
+/// options that a concurrent handover has printed.
+pub(crate) async fn hand_over_volume(
+    target: &impl CommandTarget,
+    selector: &VolumeSelector,
+) -> ApiResult<GuestExport> {
+    let change = Change { volume: &selector.name, verb: "hand over", noun: "handover" };
+    let first = target.read_version(selector).await?;
+    let mut expected = first.clone();
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let request = CommandRequest::new(&expected, RequestedAction::Handover(HandoverRequest {}));
+        let guest = GuestName { id: derive_guest_id(&request), suffix: 0 };
+        let export = GuestExport { volume_name: selector.name.clone(), volume_id: first.id, guest };
+        let outcome = change.send_request(target, request).await?;
+        if outcome == Outcome::Done {
+            return Ok(export);
+        }
+        let next = change.read_next_version(target, &first).await;
+        let next_id = next.as_ref().ok().filter(|it| it.version.is_some()).map(|it| &it.guest_id);
+        match next_id {
+            Some(Some(id)) if *id == export.guest.id => return Ok(export),
+            Some(id) if *id == first.guest_id => {}
+            _ if outcome == Outcome::Superseded => return Err(change.describe_supersession()),
+            Some(_) => break,
+            None => {}
+        }
+        expected = next?;
+    }
+    Err(change.describe_conflict())
+}
+
+/// Returns the destination's export name. Each attempt has a new plan, which checks `source` again,
+/// and replaces any destination that an earlier attempt has declared.
+pub(crate) async fn declare_migration(
+    target: &impl CommandTarget,
+    source: &GuestExport,
+) -> ApiResult<GuestExport> {
+    let change = Change { volume: &source.volume_name, verb: "migrate", noun: "declaration" };
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let plan = target.plan_migration(source).await;
+        let MigrationPlan { expected, guest_export } =
+            plan.map_err(|error| change.describe_error(error))?;
+        let action = RequestedAction::Migrate { source: source.guest.to_string() };
+        let request = CommandRequest::new(&expected, action);
+        if guest_export == *source || change.send_request(target, request).await? == Outcome::Done {
+            return Ok(guest_export);
+        }
+    }
+    Err(change.describe_conflict())
+}
+
+/// Fences the declared destination, and returns its name. Returns `None` if none is declared, or if
+/// its name is not `destination`.
+pub(crate) async fn cancel_migration(
+    target: &impl CommandTarget,
+    selector: &VolumeSelector,
+    destination: Option<&GuestName>,
+) -> ApiResult<Option<String>> {
+    let change =
+        Change { volume: &selector.name, verb: "cancel the migration of", noun: "cancellation" };
+    let first = target.read_version(selector).await?;
+    let is_selected = |name: &String| destination.is_none_or(|it| it.to_string() == *name);
+    if first.version.is_some() && !first.successor.as_ref().is_some_and(is_selected) {
+        return Ok(None);
+    }
+    let is_equivalent = |version: &VolumeVersion| version.successor == first.successor;
+    change.run_action(target, &first, RequestedAction::CancelMigration, is_equivalent).await?;
+    Ok(first.successor)
+}
+
+/// Is repeated only while the fences are those of the first read.
+pub(crate) async fn unfence_clients(
+    target: &impl CommandTarget,
+    selector: &VolumeSelector,
+    clients: Vec<String>,
+) -> ApiResult<()> {
+    let change = Change { volume: &selector.name, verb: "unfence clients of", noun: "unfencing" };
+    let first = target.read_version(selector).await?;
+    let is_equivalent =
+        |version: &VolumeVersion| version.writer_generation == first.writer_generation;
+    change.run_action(target, &first, RequestedAction::Unfence(clients), is_equivalent).await
+}

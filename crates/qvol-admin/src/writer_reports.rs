@@ -1,0 +1,83 @@
+//! What reports say about a volume's writer, its successor and its fences.
+
+use qvol_core::{ClientRecord, GuestName, MAX_FENCE_COUNT, Successor, WriterState};
+
+use crate::{survey::Survey, *};
+
+pub fn format_clients<'a>(records: impl IntoIterator<Item = &'a ClientRecord>) -> Vec<String> {
+    records.into_iter().map(|record| record.client.to_string()).collect()
+}
+
+pub fn describe_successor(survey: &Survey, successor: &Successor) -> SuccessorReport {
+    let record = successor.record.as_ref();
+    SuccessorReport {
+        name: successor.name.to_string(),
+        client: record.map(|record| record.client.to_string()),
+        frontend: record.map(|record| survey.get_name(record.session.frontend)),
+    }
+}
+
+/// Returns the fences with the name of the guest that holds the role.
+pub fn list_migration_blockers(writer: &WriterState) -> impl Iterator<Item = &ClientRecord> {
+    let name = writer.holders.first().zip(writer.guest_id.clone()).and_then(|(holder, id)| {
+        let suffix = holder.client.get_guest_name().map_or(0, |name| name.suffix);
+        Some(GuestName { id, suffix }).filter(|name| holder.client.has_name(name))
+    });
+    writer
+        .fences
+        .iter()
+        .filter(move |it| name.as_ref().is_some_and(|name| it.client.has_name(name)))
+}
+
+pub fn diagnose_writer(volume: &VolumeReport) -> Vec<Problem> {
+    let name = &volume.name;
+    let mut problems = Vec::new();
+    let mut add_problem = |kind, cause, action| {
+        problems.push(Problem::new(kind, format!("volume {name}"), cause, action));
+    };
+    let fence_count = volume.fenced_clients.len();
+    if fence_count >= MAX_FENCE_COUNT / 2 {
+        add_problem(
+            ProblemKind::TooManyFences,
+            format!(
+                "{fence_count} clients are fenced; at {MAX_FENCE_COUNT}, no writer can be replaced"
+            ),
+            format!("run `qvol volume unfence {name} CLIENT...` for those that no longer run"),
+        );
+    }
+    if !volume.migration_blockers.is_empty() {
+        let clients = volume.migration_blockers.join(" ");
+        add_problem(
+            ProblemKind::MigrationBlocked,
+            "its guest cannot migrate, because a fenced guest has the same name".into(),
+            format!(
+                "stop that guest or, if it no longer runs, run `qvol volume unfence {name} {clients}`"
+            ),
+        );
+    }
+    if let Some(address) = &volume.untagged_writer {
+        add_problem(
+            ProblemKind::UntaggedWriter,
+            format!(
+                "a TCP connection from {address} was closed at a write, because another connection \
+                 had written since its handshake"
+            ),
+            format!(
+                "give the connections that write together one export name {name}+TAG, as \
+                 `qvol volume uri {name} --tcp` prints"
+            ),
+        );
+    }
+    if let Some(SuccessorReport { name: guest, frontend, .. }) = &volume.successor {
+        let state = frontend.as_ref().map_or_else(
+            || "has not connected".into(),
+            |frontend| format!("has connected to {frontend}, and has not written"),
+        );
+        add_problem(
+            ProblemKind::MigrationDeclared,
+            format!("its guest is migrating: the destination {guest} {state}"),
+            format!("if the migration has failed, run `qvol volume migrate {name} --cancel`"),
+        );
+    }
+    problems
+}

@@ -1,0 +1,142 @@
+//! The QEMU options and libvirt XML that `uri`, `handover` and `migrate` print.
+
+use std::{
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, anyhow};
+use qvol_admin::{Bus, Client, Endpoint, GuestDisk, GuestExport};
+use qvol_transport::credentials::Role;
+
+use crate::config::Config;
+
+/// The first libvirt whose schema has `<reconnect>` for NBD disks.
+const LIBVIRT_RECONNECT_VERSION: (u32, u32) = (9, 2);
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum GuestFormat {
+    /// Options of qemu-system
+    Qemu,
+    /// A libvirt disk element
+    Libvirt,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum BusArgument {
+    /// virtio-blk
+    Virtio,
+    /// virtio-scsi, which reports a non-rotational disk
+    Scsi,
+}
+
+#[derive(clap::Args)]
+pub struct DiskArgs {
+    /// Connect to this node [default: the first that answers, which on a host is its own]
+    #[arg(long, value_name = "NAME")]
+    node: Option<String>,
+    /// Use the node's TCP listener instead of its Unix socket
+    #[arg(long)]
+    tcp: bool,
+    /// Use TLS, with the nbd-client certificate in this directory [default: credentials/nbd-client,
+    /// or no TLS if the node has `nbd_allowed_networks`]
+    #[arg(long, value_name = "DIR", requires = "tcp")]
+    tls_directory: Option<PathBuf>,
+    /// Use this Unix socket, such as that of `qvol attach`
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["node", "tcp"])]
+    socket: Option<PathBuf>,
+    /// The guest's disk controller
+    #[arg(long, value_enum, default_value = "virtio")]
+    bus: BusArgument,
+    /// The guest's device in libvirt XML [default: vda, or sda for SCSI]
+    #[arg(long, value_name = "DEVICE")]
+    target: Option<String>,
+    /// Print XML for this libvirt [default: the version of the local virsh, or else the newest]
+    #[arg(long, value_name = "MAJOR.MINOR", value_parser = parse_version)]
+    libvirt_version: Option<(u32, u32)>,
+}
+
+#[derive(serde::Serialize)]
+pub struct DiskOptions {
+    /// The export name in `qemu_arguments` and `libvirt_xml`.
+    guest_export: GuestExport,
+    qemu_arguments: Vec<String>,
+    libvirt_xml: String,
+    #[serde(skip)]
+    qemu_command_line: String,
+}
+
+impl DiskOptions {
+    pub fn format_text(&self, format: GuestFormat) -> String {
+        match format {
+            GuestFormat::Qemu => self.qemu_command_line.clone(),
+            GuestFormat::Libvirt => self.libvirt_xml.clone(),
+        }
+    }
+}
+
+impl DiskArgs {
+    /// Warns on standard error if the options in `format` cannot reconnect.
+    pub fn build_options(
+        &self,
+        export: GuestExport,
+        endpoint: Endpoint,
+        format: Option<GuestFormat>,
+    ) -> DiskOptions {
+        let (bus, default_target) = match self.bus {
+            BusArgument::Virtio => (Bus::Virtio, "vda"),
+            BusArgument::Scsi => (Bus::Scsi, "sda"),
+        };
+        let has_reconnect = (self.libvirt_version.or_else(read_libvirt_version))
+            .is_none_or(|version| version >= LIBVIRT_RECONNECT_VERSION);
+        if format == Some(GuestFormat::Libvirt) && !has_reconnect {
+            eprintln!(
+                "warning: libvirt before 9.2 cannot reconnect an NBD disk, so the guest pauses for \
+                 good when its server restarts; use the socket of `qvol attach`, which outlives nodes"
+            );
+        }
+        let target = self.target.as_deref().unwrap_or(default_target);
+        let disk = GuestDisk { export, endpoint, bus };
+        DiskOptions {
+            qemu_arguments: disk.list_qemu_arguments(),
+            libvirt_xml: disk.format_libvirt_xml(target, has_reconnect),
+            qemu_command_line: disk.format_qemu_command_line(),
+            guest_export: disk.export,
+        }
+    }
+
+    pub fn find_endpoint(&self, config: &Config, client: &Client) -> anyhow::Result<Endpoint> {
+        if let Some(socket) = &self.socket {
+            return Ok(Endpoint::Unix { path: format_absolute_path(socket)? });
+        }
+        let node = self.node.clone().map_or_else(|| client.get_node(), Ok)?;
+        let listeners = client.get_nbd_listeners(&node)?;
+        if let Some(path) = listeners.socket.filter(|_| !self.tcp) {
+            return Ok(Endpoint::Unix { path });
+        }
+        let is_tls_required = config.get_node(&node).nbd_allowed_networks.is_empty();
+        let tls_directory = (self.tls_directory.clone())
+            .or_else(|| is_tls_required.then(|| config.get_credentials_directory(Role::NbdClient)));
+        let tls_directory = tls_directory.as_deref().map(format_absolute_path).transpose()?;
+        (listeners.address.and_then(|address| Endpoint::parse_tcp(&address, tls_directory)))
+            .with_context(|| {
+                format!("{node} has no TCP listener for NBD; set `nbd_listen` in its config")
+            })
+    }
+}
+
+fn format_absolute_path(path: &Path) -> anyhow::Result<String> {
+    let text = std::path::absolute(path)?.into_os_string().into_string();
+    text.map_err(|_| anyhow!("the path {} is not UTF-8", path.display()))
+}
+
+fn read_libvirt_version() -> Option<(u32, u32)> {
+    let output = Command::new("virsh").arg("--version").output().ok()?;
+    parse_version(str::from_utf8(&output.stdout).ok()?.trim()).ok()
+}
+
+fn parse_version(text: &str) -> Result<(u32, u32), &'static str> {
+    let mut numbers = text.split('.').map(|number| number.parse().ok());
+    let (major, minor) = (numbers.next().flatten(), numbers.next().flatten());
+    major.zip(minor).ok_or("use a version such as 9.0")
+}

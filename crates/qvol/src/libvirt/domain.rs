@@ -1,0 +1,131 @@
+//! Finds the guests' export names in a domain's XML, and replaces them without changing another byte.
+
+use std::ops::Range;
+
+use anyhow::ensure;
+use qvol_admin::GuestExport;
+use roxmltree::{Document, Node};
+
+/// An NBD source of a disk, whose export name is a guest's.
+#[derive(Clone, Debug, PartialEq)]
+pub struct DomainDisk {
+    pub export: GuestExport,
+    /// The disk is read-only, or the source is one of its backing stores.
+    pub is_read_only: bool,
+    pub is_tcp: bool,
+}
+
+pub struct Domain {
+    xml: String,
+    /// Each with the byte range of its export name in `xml`, in ascending order.
+    disks: Vec<(DomainDisk, Range<usize>)>,
+}
+
+fn find_child<'a>(node: Node<'a, 'a>, name: &str) -> Option<Node<'a, 'a>> {
+    node.children().find(|child| child.has_tag_name(name))
+}
+
+fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, Range<usize>)> {
+    if !source.has_tag_name("source") || source.attribute("protocol") != Some("nbd") {
+        return None;
+    }
+    let name = source.attribute_node("name")?;
+    let transport = find_child(source, "host").and_then(|host| host.attribute("transport"));
+    let disk = DomainDisk {
+        export: name.value().parse().ok()?,
+        is_read_only: find_child(disk, "readonly").is_some()
+            || source.ancestors().any(|ancestor| ancestor.has_tag_name("backingStore")),
+        is_tcp: transport != Some("unix"),
+    };
+    Some((disk, name.range_value()))
+}
+
+impl Domain {
+    pub fn parse(xml: String) -> anyhow::Result<Self> {
+        let document = Document::parse(&xml)?;
+        let root = document.root_element();
+        ensure!(root.has_tag_name("domain"), "its root element is <{}>", root.tag_name().name());
+        let devices = find_child(root, "devices").into_iter().flat_map(|it| it.children());
+        let disks = (devices.filter(|device| device.has_tag_name("disk")))
+            .flat_map(|disk| disk.descendants().filter_map(move |it| parse_source(disk, it)))
+            .collect();
+        Ok(Self { xml, disks })
+    }
+
+    /// Returns the disks that `is_selected`, and each export name only once.
+    pub fn list_disks(&self, is_selected: impl Fn(&DomainDisk) -> bool) -> Vec<DomainDisk> {
+        let mut disks = Vec::<DomainDisk>::new();
+        for (disk, _) in &self.disks {
+            if is_selected(disk) && disks.iter().all(|other| other.export != disk.export) {
+                disks.push(disk.clone());
+            }
+        }
+        disks
+    }
+
+    pub fn rename_export(&mut self, old: &GuestExport, new: &GuestExport) {
+        for (disk, _) in self.disks.iter_mut().filter(|(disk, _)| disk.export == *old) {
+            disk.export = new.clone();
+        }
+    }
+
+    pub fn format_xml(&self) -> String {
+        let mut xml = self.xml.clone();
+        // No character of an export name needs an escape.
+        for (disk, range) in self.disks.iter().rev() {
+            xml.replace_range(range.clone(), &disk.export.to_string());
+        }
+        xml
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const XML: &str = r#"<?xml version="1.0"?>
+<domain xmlns:q='urn:q'><name>é &amp; a:0000000000000001@vm</name>
+  <!-- <disk><source protocol='nbd' name='a:0000000000000001@vm'/></disk> -->
+  <metadata><disk><source protocol='nbd' name='a:0000000000000001@vm'/></disk></metadata>
+  <devices>
+    <disk><source  name = "FIRST" protocol='nbd'><host transport='unix'/></source></disk>
+    <disk><source protocol='nbd' name='plain'/></disk>
+    <disk><source protocol='nbd' name='tool@vm'/></disk>
+    <disk><source protocol='rbd' name='a:0000000000000001@vm'/></disk>
+    <disk><source protocol='nbd' name='b:0000000000000002@vm'/><readonly/></disk>
+    <disk><source file='/overlay'/><backingStore>
+      <source protocol='nbd' name='SECOND'><host name='host1'/></source>
+    </backingStore></disk>
+  </devices><q:arg value='&#10;'/>
+</domain>
+"#;
+
+    fn build_xml(first: &str, second: &str) -> String {
+        XML.replace("FIRST", first).replace("SECOND", second)
+    }
+
+    #[test]
+    fn only_the_export_names_of_guests_change() {
+        let xml = build_xml("a:0000000000000001&#64;vm", "c:0000000000000003@vm+9");
+        let mut domain = Domain::parse(xml).unwrap();
+        let disks = domain.list_disks(|_| true);
+        let summaries =
+            disks.iter().map(|it| (&*it.export.volume_name, it.is_read_only, it.is_tcp));
+        assert_eq!(
+            Vec::from_iter(summaries),
+            [("a", false, false), ("b", true, true), ("c", true, true)]
+        );
+
+        let (first, second) = ("a:0000000000000001@vm+1", "c:0000000000000003@vm+10");
+        domain.rename_export(&disks[0].export, &first.parse().unwrap());
+        domain.rename_export(&disks[2].export, &second.parse().unwrap());
+        assert_eq!(domain.format_xml(), build_xml(first, second));
+    }
+
+    #[test]
+    fn other_documents_are_refused() {
+        for xml in ["", "<domain>", "<disk/>", "<!DOCTYPE domain [<!ENTITY a 'b'>]><domain/>"] {
+            assert!(Domain::parse(xml.into()).is_err(), "{xml}");
+        }
+    }
+}

@@ -92,8 +92,6 @@ pub struct Output {
     chunk_bytes: usize,
     /// Follows the chunks.
     pub(crate) tail: BytesMut,
-    /// How many bytes of the next reply's magic number are queued or sent already.
-    pub(crate) early_magic_bytes: usize,
 }
 
 impl Output {
@@ -103,11 +101,6 @@ impl Output {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
-    }
-
-    /// Whether a part of the next reply is queued or sent already.
-    pub fn has_early_bytes(&self) -> bool {
-        self.early_magic_bytes > 0
     }
 
     /// Frees the memory of earlier replies, unless some are unsent.
@@ -133,14 +126,6 @@ impl Output {
         };
         self.advance(written_bytes);
         Ok(written_bytes == offered_bytes)
-    }
-
-    /// Removes and returns the first bytes, at most `max_bytes`.
-    pub fn take_prefix(&mut self, max_bytes: usize) -> Self {
-        let parts = self.chunks.iter().map(|chunk| &chunk[..]).chain([&self.tail[..]]);
-        let tail: BytesMut = parts.flatten().take(max_bytes).collect();
-        self.advance(tail.len());
-        Self { tail, ..Self::default() }
     }
 
     fn advance(&mut self, mut length: usize) {

@@ -127,6 +127,11 @@ impl Handshake {
         self.put_reply(REP_ACK, &[], output);
     }
 
+    /// Whether the last [`HandshakeEvent::Open`] came from NBD_OPT_INFO, which starts no session.
+    pub fn is_query(&self) -> bool {
+        self.option == OPT_INFO
+    }
+
     /// Returns a session if the handshake is over, and `None` if more options follow.
     pub fn answer_open(
         &self,
@@ -158,7 +163,7 @@ impl Handshake {
             self.put_reply(REP_ACK, &[], output);
         }
         let has_allocation = self.allocation_export.as_ref() == Some(&self.requested_export);
-        Ok((self.option != OPT_INFO)
+        Ok((!self.is_query())
             .then(|| Session::new(export, self.has_structured_replies, has_allocation)))
     }
 

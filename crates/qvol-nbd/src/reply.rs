@@ -51,22 +51,7 @@ pub struct Extent {
 impl Session {
     /// Answers any request but a read or a block status.
     pub fn put_success(&self, request: &RequestHeader, output: &mut Output) {
-        if self.has_structured_replies && output.early_magic_bytes > 0 {
-            put_chunk_header(request, REPLY_TYPE_NONE, true, 0, output);
-        } else {
-            put_simple_header(request, 0, output);
-        }
-    }
-
-    /// Queues one more byte of the next reply, whichever request that answers. Returns false, and
-    /// queues nothing, once the whole magic number is out.
-    pub fn put_next_magic_byte(&self, output: &mut Output) -> bool {
-        let magic =
-            if self.has_structured_replies { STRUCTURED_REPLY_MAGIC } else { SIMPLE_REPLY_MAGIC };
-        let Some(&byte) = magic.to_be_bytes().get(output.early_magic_bytes) else { return false };
-        output.tail.put_u8(byte);
-        output.early_magic_bytes += 1;
-        true
+        put_simple_header(request, 0, output);
     }
 
     pub fn put_error(
@@ -164,13 +149,8 @@ fn put_data_header(request: &RequestHeader, offset: u64, length: u64, output: &m
     output.tail.put_u64(offset);
 }
 
-fn put_magic(magic: u32, output: &mut Output) {
-    let start = std::mem::take(&mut output.early_magic_bytes);
-    output.tail.put_slice(&magic.to_be_bytes()[start..]);
-}
-
 fn put_simple_header(request: &RequestHeader, errno: u32, output: &mut Output) {
-    put_magic(SIMPLE_REPLY_MAGIC, output);
+    output.tail.put_u32(SIMPLE_REPLY_MAGIC);
     output.tail.put_u32(errno);
     output.tail.put_u64(request.cookie);
 }
@@ -182,7 +162,7 @@ fn put_chunk_header(
     length: u64,
     output: &mut Output,
 ) {
-    put_magic(STRUCTURED_REPLY_MAGIC, output);
+    output.tail.put_u32(STRUCTURED_REPLY_MAGIC);
     output.tail.put_u16(if is_last { REPLY_FLAG_DONE } else { 0 });
     output.tail.put_u16(reply_type);
     output.tail.put_u64(request.cookie);

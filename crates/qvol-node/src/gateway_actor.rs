@@ -139,11 +139,10 @@ impl GatewayActor {
                 Event::Opened { connection, result } => {
                     self.clients.finish_open(connection, result, gateway);
                 }
-                Event::Close { connection } => self.clients.close_superseded(connection, gateway),
-                Event::Probe { connection, after } => {
-                    self.clients.start_probe(connection, after, gateway)
+                Event::Close { connection } => self.clients.close_late_writer(connection, gateway),
+                Event::CheckSocket { connection } => {
+                    self.clients.confirm_socket(connection, gateway)
                 }
-                Event::SendEarlyByte { connection } => self.clients.send_early_byte(connection),
                 Event::CheckClients(check) => self.clients.check_clients(check, gateway),
                 Event::Completed { connection, cookie, result } => {
                     has_completion = true;
@@ -250,7 +249,7 @@ impl Actor for GatewayActor {
         self.handle_gateway_events(links);
         links.set_overloaded(self.gateway.is_overloaded());
         links.flush(instant);
-        let client_timeout = self.clients.flush(&mut self.gateway, uptime);
+        let client_timeout = self.clients.flush(&mut self.gateway);
         self.handle.0.count_iteration();
 
         if self.shutdown_deadline.is_some_and(|at| self.gateway.is_stopped() || uptime >= at) {

@@ -8,18 +8,24 @@ use std::{
         unix::net::UnixListener,
     },
     sync::Arc,
+    time::Duration,
 };
 
 use ipnet::IpNet;
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use qvol_nbd::TlsPolicy;
+use qvol_transport::limit_retransmit_interval;
 use rustix::{io::ioctl_fionbio, net::sockopt};
 use rustls::ServerConfig;
 
-use super::{
-    identity::{Peer, ProcessTable},
-    silence::enable_keepalive,
-};
+use super::identity::{Peer, ProcessTable};
+
+/// A client that has lost its connection answers with a reset, which its reconnection waits for.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_UNANSWERED_KEEPALIVE_COUNT: u32 = 50;
+/// With the default `tcp_retries2` of 15, the kernel then gives up after 50 s of retransmissions, or
+/// about as long of unanswered window probes.
+const MAX_RETRANSMIT_INTERVAL: Duration = Duration::from_secs(4);
 
 pub enum ListenerSocket {
     Unix(UnixListener),
@@ -98,7 +104,15 @@ impl Listener {
     }
 }
 
+/// Lets the kernel close a connection whose client answers nothing, which only frees its resources.
+/// `TCP_USER_TIMEOUT` would also close that of a paused client, whose kernel still answers.
 fn configure_tcp(socket: &impl AsFd) -> io::Result<()> {
     sockopt::set_tcp_nodelay(socket, true)?;
-    enable_keepalive(socket)
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(socket, MAX_UNANSWERED_KEEPALIVE_COUNT)?;
+    // Before Linux 6.15 the interval grows to two minutes.
+    limit_retransmit_interval(socket, MAX_RETRANSMIT_INTERVAL).ok();
+    Ok(())
 }

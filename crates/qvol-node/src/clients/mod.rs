@@ -4,15 +4,11 @@ mod admission;
 mod budget;
 mod connection;
 mod export_name;
-mod half_closed;
 mod identity;
 mod listener;
-mod origin;
-mod probe;
-mod read_ahead;
+mod negotiation;
 mod requests;
 mod resets;
-mod silence;
 mod stream;
 mod turns;
 
@@ -32,7 +28,7 @@ use ipnet::IpNet;
 use mio::{Registry, Token, event::Event};
 use qvol_core::{
     ClientCheck, CloseKind, ConnectionId, Gateway, IoError, IoReply, LoopMetrics, OpenError,
-    OpenedVolume, VolumeSelector, flow::WorkBudget,
+    OpenedVolume, flow::WorkBudget,
 };
 use qvol_transport::credentials::Credentials;
 use rustls::ServerConfig;
@@ -45,11 +41,9 @@ use self::{
     connection::{CloseReason, Connection, Phase, Readiness},
     identity::ProcessTable,
     listener::{Accepted, Listener, ListenerSocket},
-    origin::OriginLookups,
-    probe::PROBE_POLL_INTERVAL,
-    requests::{Requests, Wait},
+    negotiation::Step,
+    requests::Requests,
     resets::Resets,
-    silence::CHECK_BATCH_INTERVAL,
     turns::Turns,
 };
 use crate::NbdOptions;
@@ -93,12 +87,8 @@ pub struct Clients {
     policy: ExportPolicy,
     admission: Admission,
     processes: ProcessTable,
-    origin_lookups: OriginLookups,
     usage: Rc<HostUsage>,
     open_count: u64,
-    writer_timeout: Duration,
-    /// When a TCP client can next have become silent.
-    silence_check_time: Duration,
     /// The node was given input after its last poll.
     needs_poll: bool,
     is_accepting: bool,
@@ -109,7 +99,6 @@ impl Clients {
     pub fn new(
         options: NbdOptions,
         credentials: Credentials,
-        writer_timeout: Duration,
         connection_path: Option<PathBuf>,
         registry: &Registry,
     ) -> io::Result<Self> {
@@ -128,11 +117,8 @@ impl Clients {
             },
             admission: Admission::new(credentials, options.max_connections.into()),
             processes: ProcessTable::open()?,
-            origin_lookups: OriginLookups::default(),
             usage: Rc::default(),
             open_count: 0,
-            writer_timeout,
-            silence_check_time: Duration::MAX,
             needs_poll: false,
             is_accepting: true,
             metrics: LoopMetrics::default(),
@@ -200,15 +186,15 @@ impl Clients {
         self.scheduled.rotate_left(usize::from(self.scheduled.len() > 1));
         let mut turns = mem::take(&mut self.turns);
         self.visit_scheduled(node, |index, connection, node, policy| {
-            connection.has_had_turn = false;
+            connection.turn.has_had_turn = false;
             let is_runnable = connection.get_readiness() == Readiness::Runnable;
-            if connection.is_probing() || (is_runnable && turns.is_light(connection)) {
+            if is_runnable && turns.is_light(connection) {
                 return connection.receive(node, policy, &mut WorkBudget::new_exhausted(), now);
             }
             if is_runnable {
                 turns.enqueue(index, connection);
             }
-            connection.check_hangup()
+            connection.check_hangup(node)
         });
         let mut budget = WorkBudget::default();
         while budget.has_room()
@@ -221,28 +207,18 @@ impl Clients {
             }
         }
         self.turns = turns;
-        self.find_disconnects(node);
         for position in 0..self.scheduled.len() {
-            self.connections[self.scheduled[position]].report_finishing_writes(node);
-            self.open_if_requested(self.scheduled[position], node, now);
-        }
-        if now >= self.silence_check_time {
-            let check_times = (self.connections.iter_mut()).filter_map(|(_, connection)| {
-                connection.check_silence(node, self.writer_timeout, now)
-            });
-            self.silence_check_time =
-                check_times.min().unwrap_or(Duration::MAX).max(now + CHECK_BATCH_INTERVAL);
+            self.open_if_requested(self.scheduled[position], node);
         }
     }
 
     /// Finds the hangups since the last wait among the connections that were read after it.
     pub fn probe_hangups(&mut self, node: &mut Gateway) {
         self.visit_scheduled(node, |_, connection, node, _| {
-            if connection.has_had_turn {
+            if connection.turn.has_had_turn {
                 connection.stream.probe_hangup();
-                connection.report_finishing_writes(node);
             }
-            connection.check_hangup()
+            connection.check_hangup(node)
         });
     }
 
@@ -255,13 +231,13 @@ impl Clients {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
         self.needs_poll = true;
-        let volume_usage = self.connections.iter().find_map(|(_, other)| {
-            let is_same = other.volume_id == Some(result.ok()?.volume);
-            Some(other.get_requests().filter(|_| is_same)?.account.get_volume_usage())
-        });
-        let account = Account::new(self.usage.clone(), volume_usage.unwrap_or_default());
+        let volume = result.as_ref().ok().map(|opened| opened.volume);
+        let mut others = self.connections.iter().filter_map(|(_, other)| other.get_requests());
+        let sibling = others.find(|other| volume.is_some() && other.volume == volume);
+        let volume_usage = sibling.map(|it| it.account.get_volume_usage()).unwrap_or_default();
+        let account = Account::new(self.usage.clone(), volume_usage);
         if let Err(reason) =
-            self.connections[index].finish_open(result, account, node, &self.policy)
+            self.connections[index].finish_open(id, result, account, node, &self.policy)
         {
             self.close_connection(index, &reason, node);
         }
@@ -278,46 +254,37 @@ impl Clients {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
         let Connection { phase, output, .. } = &mut self.connections[index];
-        let is_refused = matches!(result, Err(IoError::NotWriter));
         if let Phase::Serving(requests) = phase
-            && let Some((cookie, request)) =
-                requests.complete_request(cookie, result, output, &mut self.metrics, node, now)
+            && let Some(next_part) =
+                requests.complete_request(cookie, result, output, &mut self.metrics, now)
         {
-            requests.submit_request(cookie, request, output, node);
-            if is_refused {
-                node.backdate_request(id, cookie, now - requests.get_start_time(cookie));
-            }
+            node.submit_request(id, cookie, next_part);
             self.needs_poll = true;
         }
     }
 
     /// Sends the replies, and returns how long the loop may sleep for the clients' sake.
-    pub fn flush(&mut self, node: &mut Gateway, now: Duration) -> Duration {
+    pub fn flush(&mut self, node: &mut Gateway) -> Duration {
         let mut budget = WorkBudget::default();
         for position in (0..self.scheduled.len()).rev() {
             let index = self.scheduled[position];
-            self.needs_poll |= self.connections[index].report_finishing_writes(node);
-            if let Err(reason) = self.connections[index].flush(&self.registry, &mut budget, now) {
+            if let Err(reason) = self.connections[index].flush(&self.registry, &mut budget) {
                 self.close_connection(index, &reason, node);
             }
         }
         let mut is_runnable =
             self.is_accepting && self.listeners.iter().any(|listener| listener.is_readable);
-        let mut timeout = self.silence_check_time.saturating_sub(now);
         self.scheduled.retain(|index| {
             let connection = &mut self.connections[*index];
             let readiness = connection.get_readiness();
             is_runnable |= readiness == Readiness::Runnable;
-            if readiness == Readiness::Probing {
-                timeout = timeout.min(PROBE_POLL_INTERVAL);
-            }
-            connection.is_scheduled = readiness != Readiness::Idle;
-            connection.is_scheduled
+            connection.turn.is_scheduled = readiness != Readiness::Idle;
+            connection.turn.is_scheduled
         });
         if self.needs_poll || is_runnable || !self.turns.is_empty() {
             Duration::ZERO
         } else {
-            timeout
+            Duration::MAX
         }
     }
 
@@ -365,38 +332,24 @@ impl Clients {
     }
 
     pub fn check_clients(&mut self, check: ClientCheck, node: &mut Gateway) {
-        let volume = check.get_volume();
-        let name = node.get_catalog().volumes.iter().find(|(_, it)| it.volume == volume);
-        let name = name.map(|(name, _)| name.clone());
-        let is_volume = |selector: &VolumeSelector| {
-            selector.id.map_or(name.as_ref() == Some(&selector.name), |id| id == volume)
-        };
-        node.answer_client_check(check, |client| match &self.resets {
-            Some(resets) if client.is_remote() => resets.get_state(client, is_volume),
-            _ => self.processes.get_state(client),
-        });
+        node.answer_client_check(check, |client| self.processes.get_state(client));
         self.needs_poll = true;
     }
 
-    pub fn start_probe(&mut self, id: ConnectionId, after: Duration, node: &mut Gateway) {
+    /// Answers [`qvol_core::Event::CheckSocket`].
+    pub fn confirm_socket(&mut self, id: ConnectionId, node: &mut Gateway) {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
         self.needs_poll = true;
-        if let Err(reason) = self.connections[index].start_probe(node, after) {
+        if let Err(reason) = self.connections[index].confirm_socket(node) {
             self.close_connection(index, &reason, node);
         }
     }
 
-    pub fn send_early_byte(&mut self, id: ConnectionId) {
+    /// Answers [`qvol_core::Event::Close`].
+    pub fn close_late_writer(&mut self, id: ConnectionId, node: &mut Gateway) {
         if let Some(index) = self.find_connection(id) {
-            self.connections[index].send_early_byte();
-            self.schedule(index);
-        }
-    }
-
-    pub fn close_superseded(&mut self, id: ConnectionId, node: &mut Gateway) {
-        if let Some(index) = self.find_connection(id) {
-            self.close_connection(index, &CloseReason::Superseded, node);
+            self.close_connection(index, &CloseReason::LateWrite, node);
         }
     }
 
@@ -429,73 +382,20 @@ impl Clients {
         Ok(())
     }
 
-    /// Makes the requested handshakes wait for writes before an NBD_CMD_DISC that is not yet decoded.
-    fn find_disconnects(&mut self, node: &mut Gateway) {
-        let scheduled = self.scheduled.iter().map(|index| &self.connections[*index]);
-        let opening = scheduled.filter(|it| matches!(it.phase, Phase::OpenRequested));
-        let names = BTreeSet::from_iter(opening.map(|it| &it.volume.name));
-        if names.is_empty() {
-            return;
-        }
-        let blocked = self.connections.iter().filter(|(_, it)| {
-            it.get_requests().is_some_and(|requests| matches!(requests.wait, Wait::Budget(_)))
-                && names.contains(&it.volume.name)
-        });
-        let mut usage = read_ahead::Usage::default();
-        for (_, connection) in &self.connections {
-            usage.add_bytes(&connection.volume.name, connection.get_read_ahead_bytes());
-        }
-        let indexes = Vec::from_iter(blocked.map(|(index, _)| index));
-        for &index in &indexes {
-            self.schedule(index);
-            let connection = &mut self.connections[index];
-            let (name, held_bytes) = (&connection.volume.name, connection.get_read_ahead_bytes());
-            let max_bytes = match connection.may_wait_for_client() {
-                true => usage.get_free_bytes(name),
-                false => usage.get_share_bytes(name, held_bytes, indexes.len()),
-            };
-            match connection.find_disconnect(max_bytes) {
-                Ok(received_bytes) => {
-                    usage.add_bytes(&connection.volume.name, received_bytes);
-                    connection.report_finishing_writes(node);
-                }
-                Err(error) => self.close_connection(index, &error.into(), node),
-            }
-        }
-    }
-
-    fn open_if_requested(&mut self, index: usize, node: &mut Gateway, now: Duration) {
-        let connection = &mut self.connections[index];
-        if !matches!(connection.phase, Phase::OpenRequested)
-            || !connection.find_origin(&self.origin_lookups, now)
-        {
-            return;
-        }
-        self.admission.record_open(
-            index,
-            connection.stream.get_peer_chain(),
-            &connection.volume.name,
-        );
-        if let Some((resets, pair)) = self.resets.as_ref().zip(connection.address_pair) {
-            resets.record_open(pair, &connection.client, &connection.volume);
+    fn open_if_requested(&mut self, index: usize, node: &mut Gateway) {
+        let Connection { phase, target, stream, address_pair, .. } = &mut self.connections[index];
+        let negotiation = match phase {
+            Phase::Negotiating(it) if it.step == Step::OpenRequested => it,
+            _ => return,
+        };
+        self.admission.record_open(index, stream.get_peer_chain(), &target.volume.name);
+        if let Some((resets, pair)) = self.resets.as_ref().zip(*address_pair) {
+            resets.record_open(pair);
         }
         self.open_count += 1;
         let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);
-        let (client, volume) = (connection.client.clone(), connection.volume.clone());
-        if client.is_remote() {
-            self.silence_check_time = self.silence_check_time.min(now + CHECK_BATCH_INTERVAL);
-        }
-        // The close of a Unix socket is never late.
-        for (other_index, other) in &mut self.connections {
-            if other.client.is_remote() && other.volume.name == volume.name {
-                other.record_handshake(&client, now);
-                if !other.output.is_empty() && !mem::replace(&mut other.is_scheduled, true) {
-                    self.scheduled.push_back(other_index);
-                }
-            }
-        }
-        node.open_connection(id, volume, client);
-        self.connections[index].phase = Phase::Opening(id);
+        negotiation.step = Step::Opening(id);
+        node.open_connection(id, target.volume.clone(), target.client.clone());
     }
 
     fn find_connection(&self, id: ConnectionId) -> Option<usize> {
@@ -504,7 +404,7 @@ impl Clients {
     }
 
     fn schedule(&mut self, index: usize) {
-        if !mem::replace(&mut self.connections[index].is_scheduled, true) {
+        if !mem::replace(&mut self.connections[index].turn.is_scheduled, true) {
             self.scheduled.push_back(index);
         }
     }
@@ -541,7 +441,7 @@ impl Clients {
         if let Some((resets, pair)) = self.resets.as_ref().zip(connection.address_pair) {
             resets.record_close(pair, kind == CloseKind::Lost && connection.get_id().is_some());
         }
-        let (client, volume) = (&connection.client, &connection.volume.name);
+        let (client, volume) = (&connection.target.client, &connection.target.volume.name);
         if let CloseReason::Disconnected = reason {
             tracing::debug!(%client, volume, "an NBD client disconnected");
         } else {

@@ -1,10 +1,10 @@
 //! The requests of one connection, from their admission to their replies.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use qvol_core::{
     BLOCK_SIZE, ConnectionId, Gateway, IoError, IoReply, IoRequest, LoopMetrics, RequestMetrics,
-    Segment, flow::MAX_LIGHT_BYTES,
+    Segment, VolumeId, flow::MAX_LIGHT_BYTES,
 };
 use qvol_nbd::{
     Command, Decoded, Errno, Extent, Input, Output, ProtocolError, ReadSegment, Request,
@@ -12,10 +12,7 @@ use qvol_nbd::{
 };
 use slab::Slab;
 
-use super::{
-    budget::{Account, MAX_REGULAR_REQUEST_BYTES},
-    probe::Probe,
-};
+use super::budget::{Account, MAX_REGULAR_REQUEST_BYTES};
 
 /// Charged on top of a request's data, for its state here and in the protocol.
 pub const REQUEST_OVERHEAD_BYTES: usize = 1024;
@@ -37,7 +34,7 @@ enum LivenessCheck {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Verdict {
+enum AdmissionResult {
     Admit,
     CheckLiveness,
     Wait,
@@ -49,13 +46,13 @@ impl LivenessCheck {
             && (bytes > MAX_REGULAR_REQUEST_BYTES || account.needs_reserve(bytes))
     }
 
-    fn decide_admission(self, account: &Account, bytes: usize) -> Verdict {
+    fn decide_admission(self, account: &Account, bytes: usize) -> AdmissionResult {
         let is_locked_out = account.has_predecessor(bytes)
             || (account.needs_reserve(bytes) && account.is_reserve_locked());
         match self.is_missing(account, bytes) {
-            true if self == Self::Due => Verdict::CheckLiveness,
-            false if account.can_admit(bytes) && !is_locked_out => Verdict::Admit,
-            _ => Verdict::Wait,
+            true if self == Self::Due => AdmissionResult::CheckLiveness,
+            false if account.can_admit(bytes) && !is_locked_out => AdmissionResult::Admit,
+            _ => AdmissionResult::Wait,
         }
     }
 }
@@ -78,22 +75,31 @@ pub enum Wait {
     Disconnect,
 }
 
+/// How far a client that sends NBD_CMD_DISC has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    None,
+    /// It has hung up, and the input holds all that it sent.
+    InputEnded,
+    /// It has closed its socket, and the volume's handshakes wait for its remaining writes.
+    Draining,
+    /// All its requests are answered, and the node has closed `id`. Unsent replies still count
+    /// towards the budget.
+    Finished,
+}
+
 pub struct Requests {
     pub id: ConnectionId,
+    /// `None` if the volume was deleted before the handshake, so that every request fails.
+    pub volume: Option<VolumeId>,
     pub session: Session,
     pub account: Account,
     pub wait: Wait,
-    pub probe: Probe,
+    pub departure: Departure,
     /// Keyed by the cookie given to the node, because a client may reuse its own.
     pending: Slab<PendingRequest>,
-    /// A TCP connection's write-zeroes of several parts, of which only the first has started. Each may
-    /// need a probe, and only a reply renews the probe bytes.
-    serial_cookies: VecDeque<u64>,
-    is_remote: bool,
     /// The charges of the pending requests and of the one being received.
     charged_bytes: usize,
-    /// The volume was deleted before the handshake, so every request fails.
-    is_deleted: bool,
     liveness_check: LivenessCheck,
     /// For how long the connection has completed no request, while it has held more than a regular one,
     /// or its client has neither read nor sent what it holds.
@@ -107,24 +113,20 @@ pub struct Requests {
 impl Requests {
     pub fn new(
         id: ConnectionId,
+        volume: Option<VolumeId>,
         session: Session,
         account: Account,
-        is_remote: bool,
-        is_deleted: bool,
     ) -> Self {
-        let (wait, probe) = (Wait::Input, Probe::default());
         Self {
             id,
+            volume,
             session,
             account,
-            wait,
-            probe,
+            wait: Wait::Input,
+            departure: Departure::None,
             pending: Slab::new(),
-            serial_cookies: VecDeque::new(),
-            is_remote,
             charged_bytes: 0,
-            is_deleted,
-            liveness_check: if is_deleted { LivenessCheck::Needless } else { LivenessCheck::Due },
+            liveness_check: volume.map_or(LivenessCheck::Needless, |_| LivenessCheck::Due),
             stalled_seconds: 0,
             has_client_progress: false,
             starved_seconds: 0,
@@ -135,19 +137,25 @@ impl Requests {
         self.pending.is_empty()
     }
 
-    /// A probe ends only when the output is empty, so it stops all new requests.
     fn has_room(&self) -> bool {
-        self.pending.len() < MAX_PENDING_COUNT && !self.probe.is_running()
+        self.pending.len() < MAX_PENDING_COUNT
     }
 
-    pub fn has_writes(&self) -> bool {
+    /// Whether a write is pending, or waits in `input`.
+    pub fn has_unfinished_writes(&self, input: &Input) -> bool {
         self.pending.iter().any(|(_, pending)| pending.header.is_write())
+            || self.session.has_queued_write(input)
+    }
+
+    /// Whether `departure` must advance, given that the client has closed its socket.
+    pub fn is_departure_due(&self, input: &Input) -> bool {
+        self.departure != Departure::Draining || !self.has_unfinished_writes(input)
     }
 
     /// Whether a request that is charged `bytes` can start, or can start its liveness check.
     pub fn can_advance(&self, bytes: usize) -> bool {
         self.has_room()
-            && self.liveness_check.decide_admission(&self.account, bytes) != Verdict::Wait
+            && self.liveness_check.decide_admission(&self.account, bytes) != AdmissionResult::Wait
     }
 
     /// Returns the charge of the next request, if only the memory of other connections keeps it from
@@ -186,7 +194,7 @@ impl Requests {
     pub fn update_account(&mut self, output: &Output) {
         self.account.set_held_bytes(self.charged_bytes + output.len());
         let waiting_bytes = if let Wait::Budget(bytes) = self.wait { Some(bytes) } else { None };
-        // A request that waits for its own connection's probe must not delay other connections.
+        // A request behind its own connection's full queue must not delay other connections.
         self.account.set_waiting_request(waiting_bytes.filter(|_| self.has_room()));
     }
 
@@ -200,15 +208,15 @@ impl Requests {
     ) -> Result<(), ProtocolError> {
         self.wait = loop {
             let (mut charge, has_room) = (0, self.has_room());
-            let mut verdict = Verdict::Wait;
+            let mut admission = AdmissionResult::Wait;
             self.account.set_next_request_kind(self.session.is_write_next(input));
             let decoded = self.session.decode_request(input, |data_bytes| {
                 charge = data_bytes + REQUEST_OVERHEAD_BYTES;
-                verdict = self.liveness_check.decide_admission(&self.account, charge);
-                has_room && verdict == Verdict::Admit
+                admission = self.liveness_check.decide_admission(&self.account, charge);
+                has_room && admission == AdmissionResult::Admit
             })?;
             if decoded == Decoded::Blocked {
-                if verdict == Verdict::CheckLiveness {
+                if admission == AdmissionResult::CheckLiveness {
                     self.liveness_check = LivenessCheck::Running;
                     let query = IoRequest::Extents { offset: 0, length: 1 };
                     node.submit_request(self.id, LIVENESS_CHECK_COOKIE, query);
@@ -243,7 +251,7 @@ impl Requests {
         let mut pending =
             PendingRequest { header, start_time: now, charged_bytes, unwritten_zero_bytes: 0 };
         let request = match command {
-            _ if self.is_deleted => {
+            _ if self.volume.is_none() => {
                 self.charged_bytes -= charged_bytes;
                 let error = IoError::Deleted;
                 return self.session.put_error(
@@ -272,61 +280,25 @@ impl Requests {
                 return self.session.put_error(&header, errno, message, output);
             }
         };
-        let is_serial = self.is_remote && pending.unwritten_zero_bytes > 0;
-        let cookie = self.pending.insert(pending) as u64;
-        if is_serial {
-            self.serial_cookies.push_back(cookie);
-            if self.serial_cookies.len() > 1 {
-                self.pending[cookie as usize].unwritten_zero_bytes = length;
-                return;
-            }
-        }
-        self.submit_request(cookie, request, output, node);
+        node.submit_request(self.id, self.pending.insert(pending) as u64, request);
     }
 
-    pub fn get_start_time(&self, cookie: u64) -> Duration {
-        self.pending[cookie as usize].start_time
-    }
-
-    pub fn submit_request(
-        &mut self,
-        cookie: u64,
-        request: IoRequest,
-        output: &Output,
-        node: &mut Gateway,
-    ) {
-        let part_offset = if let IoRequest::Write { offset, .. } = request { offset } else { 0 };
-        let request = self.probe.admit(cookie, request);
-        if self.serial_cookies.front() == Some(&cookie) {
-            let header = &self.pending[cookie as usize].header;
-            // A connection that another may have replaced must not delay that one. After an early
-            // byte, the handshake's probe sends nothing that it would wait for.
-            let is_suspended = request.is_none() && !output.has_early_bytes();
-            let bytes = part_offset..header.offset + u64::from(header.length);
-            node.reserve_range(self.id, if is_suspended { 0..0 } else { bytes });
-        }
-        if let Some(request) = request {
-            node.submit_request(self.id, cookie, request);
-        }
-    }
-
-    /// Queues the reply, if the request has ended. Returns the next part to submit, with its cookie.
+    /// Queues the reply, if the request has ended. Otherwise returns its next part, to be submitted.
     pub fn complete_request(
         &mut self,
         cookie: u64,
         result: Result<IoReply, IoError>,
         output: &mut Output,
         metrics: &mut LoopMetrics,
-        node: &mut Gateway,
         now: Duration,
-    ) -> Option<(u64, IoRequest)> {
+    ) -> Option<IoRequest> {
         if cookie == LIVENESS_CHECK_COOKIE {
             self.liveness_check = LivenessCheck::Passed;
         }
         let pending = self.pending.get_mut(cookie as usize)?;
         self.stalled_seconds = 0;
         if result.is_ok() && pending.unwritten_zero_bytes > 0 {
-            return Some((cookie, pending.take_zero_write()));
+            return Some(pending.take_zero_write());
         }
         let PendingRequest { header, start_time, charged_bytes, .. } =
             self.pending.remove(cookie as usize);
@@ -359,10 +331,7 @@ impl Requests {
                 self.session.put_error(&header, convert_error(error), &error.to_string(), output);
             }
         }
-        self.serial_cookies.pop_front_if(|first| *first == cookie)?;
-        node.reserve_range(self.id, 0..0);
-        let next_cookie = *self.serial_cookies.front()?;
-        Some((next_cookie, self.pending[next_cookie as usize].take_zero_write()))
+        None
     }
 }
 

@@ -13,7 +13,6 @@ use qvol_nbd::Output;
 use rustix::{
     buffer::spare_capacity,
     event::{PollFd, PollFlags, Timespec},
-    ioctl::{Getter, Opcode, ioctl},
     net::{RecvFlags, SendAncillaryBuffer, SendFlags},
 };
 use rustls::{ServerConfig, ServerConnection, pki_types::CertificateDer};
@@ -51,6 +50,18 @@ impl Read for Socket {
     }
 }
 
+/// What the socket has shown of the client's end. It only advances.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum PeerState {
+    Open,
+    /// The client will send nothing beyond what the socket already holds.
+    HungUp,
+    /// It cannot read a reply either. Over TCP, only a reset shows that.
+    Closed,
+    /// The kernel gave the connection up, so the end is not the client's.
+    TimedOut,
+}
+
 pub struct Stream {
     /// It has a buffer only while it is read under TLS.
     reader: BufReader<Socket>,
@@ -61,11 +72,7 @@ pub struct Stream {
     /// wake the loop each time the client reads a reply.
     is_send_blocked: bool,
     is_watching_send: bool,
-    /// The client will send nothing beyond what the socket already holds.
-    has_hung_up: bool,
-    /// The kernel gave the connection up, so the hangup is not the client's.
-    has_timed_out: bool,
-    was_reset: bool,
+    peer_state: PeerState,
 }
 
 impl Stream {
@@ -78,9 +85,7 @@ impl Stream {
             is_readable: false,
             is_send_blocked: false,
             is_watching_send: false,
-            has_hung_up: false,
-            has_timed_out: false,
-            was_reset: false,
+            peer_state: PeerState::Open,
         })
     }
 
@@ -96,9 +101,11 @@ impl Stream {
 
     /// Call this after the last reply. Returns whether the socket may be closed once all is sent. Under
     /// TLS the client's close_notify would then cause a reset, which destroys the unread replies.
-    pub fn finish_output(&mut self) -> bool {
-        self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
-        self.tls.is_none() || (self.has_hung_up && !self.is_readable)
+    pub fn finish_output(&mut self, registry: &Registry) -> io::Result<bool> {
+        let Some(tls) = &mut self.tls else { return Ok(true) };
+        tls.send_close_notify();
+        self.send(&mut Output::default(), registry)?;
+        Ok(self.is_closed() || (self.has_hung_up() && !self.is_readable))
     }
 
     pub fn release_capacity(&mut self) {
@@ -117,7 +124,7 @@ impl Stream {
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        self.has_hung_up |= event.is_read_closed() || event.is_error();
+        self.record_hangup(event.is_read_closed(), event.is_write_closed() || event.is_error());
         self.is_readable |= event.is_readable();
         self.is_send_blocked &= !(event.is_writable() || event.is_write_closed());
     }
@@ -126,8 +133,14 @@ impl Stream {
         self.is_readable
     }
 
+    /// Whether the client will send nothing beyond what the socket already holds.
     pub fn has_hung_up(&self) -> bool {
-        self.has_hung_up
+        self.peer_state >= PeerState::HungUp
+    }
+
+    /// Whether the client has hung up, and cannot read a reply either.
+    pub fn is_closed(&self) -> bool {
+        self.peer_state >= PeerState::Closed
     }
 
     /// Returns how the connection has ended, if the client sent no NBD_CMD_DISC.
@@ -135,64 +148,41 @@ impl Stream {
         if let Ok(Err(error)) = rustix::net::sockopt::socket_error(self.get_socket()) {
             self.record_failure(&error.into());
         }
-        match self.has_hung_up && !self.has_timed_out {
-            true if self.was_reset => CloseKind::Reset,
-            true => CloseKind::ProvenClosed,
-            false => CloseKind::Lost,
+        match self.peer_state {
+            PeerState::HungUp | PeerState::Closed => CloseKind::Closed,
+            PeerState::Open | PeerState::TimedOut => CloseKind::Lost,
+        }
+    }
+
+    fn record_hangup(&mut self, has_hung_up: bool, is_closed: bool) {
+        if is_closed {
+            self.peer_state = self.peer_state.max(PeerState::Closed);
+        } else if has_hung_up {
+            self.peer_state = self.peer_state.max(PeerState::HungUp);
         }
     }
 
     /// The kernel reports a socket's error only once.
     fn record_failure(&mut self, error: &io::Error) {
-        use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
-        self.has_hung_up = true;
-        self.has_timed_out |= !matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof);
-        // Linux reports a reset that follows a FIN as EPIPE.
-        self.was_reset |= error.kind() == ConnectionReset;
+        self.peer_state = self.peer_state.max(match error.kind() {
+            // The end of a TLS stream without close_notify.
+            ErrorKind::UnexpectedEof => PeerState::HungUp,
+            ErrorKind::BrokenPipe | ErrorKind::ConnectionReset => PeerState::Closed,
+            _ => PeerState::TimedOut,
+        });
     }
 
-    pub fn get_socket(&self) -> &OwnedFd {
+    fn get_socket(&self) -> &OwnedFd {
         &self.reader.get_ref().0
     }
 
     /// Asks the kernel about a hangup that no event has reported yet.
     pub fn probe_hangup(&mut self) {
-        self.has_hung_up |= self.poll_errors(PollFlags::RDHUP);
-    }
-
-    /// Asks the kernel whether the client can no longer read a reply. Over TCP, only a reset shows that.
-    pub fn probe_close(&mut self) -> bool {
-        let is_closed = self.poll_errors(PollFlags::empty());
-        self.has_hung_up |= is_closed;
-        is_closed
-    }
-
-    /// Returns whether the socket has one of `flags`, a full hangup or an error.
-    fn poll_errors(&self, flags: PollFlags) -> bool {
-        let mut descriptors = [PollFd::new(self.get_socket(), flags)];
-        rustix::event::poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
-    }
-
-    /// Returns whether the client's kernel has acknowledged all that was sent, on a TCP socket.
-    /// An error means that it has reset the connection.
-    #[expect(unsafe_code)]
-    pub fn is_output_acknowledged(&self) -> io::Result<bool> {
-        let socket = self.get_socket();
-        // SAFETY: TIOCOUTQ, which is SIOCOUTQ on a socket, writes one int.
-        let unacknowledged_bytes =
-            unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) }?;
-        // This fails after a reset, and succeeds after a FIN.
-        rustix::net::getpeername(socket)?;
-        Ok(unacknowledged_bytes == 0 && !self.is_send_blocked)
-    }
-
-    /// Returns whether the kernel holds output that it has never transmitted, on a TCP socket.
-    #[expect(unsafe_code)]
-    pub fn has_unsent_bytes(&self) -> bool {
-        const SIOCOUTQNSD: Opcode = 0x894B;
-        // SAFETY: SIOCOUTQNSD writes one int.
-        let result = unsafe { ioctl(self.get_socket(), Getter::<SIOCOUTQNSD, libc::c_int>::new()) };
-        result.is_ok_and(|unsent_bytes| unsent_bytes > 0)
+        let mut descriptors = [PollFd::new(self.get_socket(), PollFlags::RDHUP)];
+        if rustix::event::poll(&mut descriptors, Some(&Timespec::default())) == Ok(1) {
+            let is_closed = descriptors[0].revents().intersects(PollFlags::HUP | PollFlags::ERR);
+            self.record_hangup(true, is_closed);
+        }
     }
 
     /// Appends received bytes within the spare capacity of `buffer`, and returns their count.
@@ -218,25 +208,25 @@ impl Stream {
             Ok(length @ 1..) => return Ok(length),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             Err(error) if error.kind() == ErrorKind::InvalidData => return Err(error),
-            Ok(0) => self.has_hung_up = true,
+            Ok(0) => self.record_hangup(true, false),
             Err(error) => self.record_failure(&error),
         }
         self.is_readable = false;
         Ok(0)
     }
 
-    /// Sends as much of `output` as the socket takes, and returns whether all is sent.
-    /// An error means that the client is gone.
+    /// Sends as much of `output` as the socket takes, and returns whether none is left. It discards
+    /// the output of a client that has closed, whose requests before NBD_CMD_DISC still take effect.
     pub fn send(&mut self, output: &mut Output, registry: &Registry) -> io::Result<bool> {
-        if !self.is_send_blocked {
-            self.is_send_blocked = match self.send_until_blocked(output) {
-                Ok(is_sent) => !is_sent,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => true,
-                Err(error) => {
-                    self.record_failure(&error);
-                    return Err(error);
-                }
-            };
+        if !self.is_send_blocked && !self.is_closed() {
+            match self.send_until_blocked(output) {
+                Ok(is_sent) => self.is_send_blocked = !is_sent,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_send_blocked = true,
+                Err(error) => self.record_failure(&error),
+            }
+        }
+        if self.is_closed() {
+            (*output, self.is_send_blocked) = (Output::default(), false);
         }
         if self.is_send_blocked != self.is_watching_send {
             self.is_watching_send = self.is_send_blocked;

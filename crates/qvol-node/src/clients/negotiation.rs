@@ -1,0 +1,131 @@
+//! A connection's handshake, from its greeting until it serves a volume.
+
+use std::{io, sync::Arc};
+
+use qvol_core::{ClientId, ConnectionId, Gateway, OpenError, OpenedVolume, VolumeSelector};
+use qvol_nbd::{
+    Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal, Session, TlsPolicy,
+};
+use rustls::ServerConfig;
+
+use super::{ExportPolicy, export_name::ExportName, identity::Peer, stream::Stream};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Options,
+    /// The reply to NBD_OPT_STARTTLS is being sent in plaintext.
+    StartingTls,
+    /// Waits until the node knows of the hangups that precede the request.
+    OpenRequested,
+    /// Waits for [`qvol_core::Event::Opened`].
+    Opening(ConnectionId),
+    /// Only the reply to NBD_OPT_ABORT is left to send.
+    Aborted,
+}
+
+/// What the last export name asked for, and the identity that it gives the client.
+pub struct Target {
+    pub volume: VolumeSelector,
+    pub client: ClientId,
+}
+
+impl Target {
+    pub fn new(peer: &Peer, export: ExportName) -> Self {
+        Self { client: peer.get_client(&export), volume: export.volume }
+    }
+}
+
+pub struct Negotiation {
+    pub step: Step,
+    handshake: Handshake,
+    peer: Peer,
+    tls_config: Option<Arc<ServerConfig>>,
+    allows_multi_connection: bool,
+}
+
+impl Negotiation {
+    /// Queues the greeting.
+    pub fn new(
+        peer: Peer,
+        tls_policy: TlsPolicy,
+        tls_config: Option<Arc<ServerConfig>>,
+        output: &mut Output,
+    ) -> Self {
+        let handshake = Handshake::new(tls_policy, output);
+        Self { step: Step::Options, handshake, peer, tls_config, allows_multi_connection: false }
+    }
+
+    /// Time spent waiting for the cluster does not count towards the handshake's timeout.
+    pub fn is_waiting_for_client(&self) -> bool {
+        !matches!(self.step, Step::OpenRequested | Step::Opening(_))
+    }
+
+    /// Handles at most one option. Returns whether that needs more input.
+    pub fn decode_option(
+        &mut self,
+        input: &mut Input,
+        output: &mut Output,
+        target: &mut Target,
+        node: &Gateway,
+        policy: &ExportPolicy,
+    ) -> Result<bool, ProtocolError> {
+        match self.handshake.decode_option(input, output)? {
+            HandshakeEvent::NeedInput => return Ok(true),
+            HandshakeEvent::Answered => {}
+            HandshakeEvent::StartTls => self.step = Step::StartingTls,
+            HandshakeEvent::Abort => self.step = Step::Aborted,
+            HandshakeEvent::List => {
+                let names = node.list_volume_names();
+                let names = names.iter().map(String::as_str).filter(|name| policy.allows(name));
+                self.handshake.answer_list(names, output);
+            }
+            HandshakeEvent::Open(export_name) => match self.select_target(&export_name, policy) {
+                Ok(selected) => (*target, self.step) = (selected, Step::OpenRequested),
+                Err(refusal) => _ = self.handshake.answer_open(Err(refusal), output)?,
+            },
+        }
+        Ok(false)
+    }
+
+    fn select_target(&mut self, text: &str, policy: &ExportPolicy) -> Result<Target, Refusal> {
+        let mut export: ExportName = text.parse().map_err(Refusal::Unknown)?;
+        let name = &export.volume.name;
+        if !policy.allows(name) {
+            return Err(Refusal::Forbidden(format!("this socket does not serve volume {name:?}")));
+        }
+        let is_remote = matches!(self.peer, Peer::Remote(_));
+        self.allows_multi_connection = policy.is_read_only || export.has_shared_group(is_remote);
+        // NBD_OPT_INFO only asks for the size, and must not take a guest's role.
+        if self.handshake.is_query() {
+            export = ExportName::from(export.volume);
+        }
+        Ok(Target::new(&self.peer, export))
+    }
+
+    /// Call this once the reply to NBD_OPT_STARTTLS is sent.
+    pub fn start_tls(&mut self, stream: &mut Stream) -> io::Result<()> {
+        self.step = Step::Options;
+        stream.start_tls(self.tls_config.clone().ok_or(io::Error::other("TLS is not configured"))?)
+    }
+
+    /// Answers the option that asked for `target`. Returns a session if the handshake is over.
+    pub fn answer_open(
+        &mut self,
+        result: Result<OpenedVolume, OpenError>,
+        target: &Target,
+        policy: &ExportPolicy,
+        output: &mut Output,
+    ) -> Result<Option<Session>, ProtocolError> {
+        self.step = Step::Options;
+        let result = match result {
+            Ok(OpenedVolume { size_bytes, .. }) => Ok(Export {
+                size_bytes,
+                is_read_only: policy.is_read_only,
+                allows_multi_connection: self.allows_multi_connection,
+            }),
+            Err(OpenError::Refused(message)) => Err(Refusal::Forbidden(message)),
+            Err(error) => Err(Refusal::Unknown(format!("volume \"{}\": {error}", target.volume))),
+        };
+        self.handshake.answer_open(result, output)
+    }
+}

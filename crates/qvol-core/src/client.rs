@@ -22,10 +22,8 @@ pub struct OpenedVolume {
 pub enum CloseKind {
     /// The client sent NBD_CMD_DISC, and its requests are answered.
     Disconnected,
-    /// The client's side closed the socket. A client without an ID thereby releases the writer role.
-    ProvenClosed,
-    /// As `ProvenClosed`, by a reset without a preceding FIN. A firewall can send that for a running client.
-    Reset,
+    /// The client's side closed or reset the socket. A plain tool thereby releases the writer role.
+    Closed,
     /// The connection timed out, or the server closed it. The client keeps the writer role.
     Lost,
 }
@@ -37,12 +35,6 @@ pub struct ClientCheck {
     pub(crate) address: SessionAddress,
     pub(crate) asked_at: Duration,
     pub(crate) clients: Arc<[ClientId]>,
-}
-
-impl ClientCheck {
-    pub fn get_volume(&self) -> VolumeId {
-        self.address.volume
-    }
 }
 
 /// What a frontend knows of a recorded client.
@@ -110,7 +102,7 @@ pub enum IoError {
     #[error("the request is empty or extends past the end of the volume")]
     OutOfRange,
     /// EPERM. A write that was in flight may or may not have been applied.
-    #[error("another client is the volume's writer; see `qvol volume handover`")]
+    #[error("another client is the volume's writer, or this one is fenced; see `qvol volume show`")]
     NotWriter,
     #[error("no majority of the volume's replicas has free disk space")]
     NoSpace,

@@ -139,6 +139,9 @@ impl GatewayActor {
                 Event::Opened { connection, result } => {
                     self.clients.finish_open(connection, result, gateway);
                 }
+                Event::Refused { connection, message, .. } => {
+                    self.clients.refuse_open(connection, message, gateway)
+                }
                 Event::Close { connection } => self.clients.close_late_writer(connection, gateway),
                 Event::CheckSocket { connection } => {
                     self.clients.confirm_socket(connection, gateway)

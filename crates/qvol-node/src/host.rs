@@ -47,8 +47,7 @@ impl Host {
         let handle = Handle::new(id, waker);
         let shards = Shards::new(router, gateway.settings.clone(), handle.clone());
         let connection_path = cache_directory.as_ref().map(|it| it.join(CONNECTION_FILE));
-        let clients =
-            Clients::new(nbd, credentials, connection_path, event_loop.get_registry())?;
+        let clients = Clients::new(nbd, credentials, connection_path, event_loop.get_registry())?;
         let gateway =
             GatewayActor::new(gateway, clients, handle, shards.clone(), cache_directory, fallback)?;
         Ok(Self { event_loop, gateway, shards })

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::Gateway;
 use crate::{
-    CallError, ClientId, CloseKind, ConnectionId, Event, NameAnswer, NodeId, OpenError, Reply,
-    SearchResult, StoredName, VolumeId, VolumeSelector,
+    CallError, CloseKind, ConnectionId, Event, NameAnswer, NodeId, NumberedConnection, OpenError,
+    Reply, SearchResult, StoredName, VolumeId, VolumeSelector,
     gateway::resolution::{QueryBudget, Resolution, ResolutionResult},
 };
 
@@ -33,7 +33,7 @@ struct Lookup {
 #[derive(Clone, Debug, Hash)]
 struct Handshake {
     selector: VolumeSelector,
-    client: ClientId,
+    identity: NumberedConnection,
     /// The volume under which the frontend has the connection.
     volume: Option<VolumeId>,
     /// `None` while the connection waits for a lookup.
@@ -49,8 +49,14 @@ pub(super) struct Lookups {
 }
 
 impl Lookups {
-    pub fn add_connection(&mut self, id: ConnectionId, selector: VolumeSelector, client: ClientId) {
-        self.handshakes.insert(id, Handshake { selector, client, volume: None, recheck_at: None });
+    pub fn add_connection(
+        &mut self,
+        id: ConnectionId,
+        selector: VolumeSelector,
+        identity: NumberedConnection,
+    ) {
+        self.handshakes
+            .insert(id, Handshake { selector, identity, volume: None, recheck_at: None });
     }
 
     pub fn remove_connection(&mut self, id: ConnectionId) {
@@ -180,9 +186,12 @@ impl Gateway {
                 if config.is_deleted {
                     Arc::make_mut(&mut config).is_deleted = false;
                 }
-                let (client, is_pinned) =
-                    (handshake.client.clone(), handshake.selector.id.is_some());
-                self.frontend.add_connection(context, connection, client, is_pinned, config);
+                self.frontend.add_connection(
+                    context,
+                    connection,
+                    handshake.identity.clone(),
+                    config,
+                );
             }
             Ok(_) => {}
             Err(error) => {

@@ -33,9 +33,9 @@ use self::{
 };
 use crate::{
     CallResult, CatalogCopy, CertificateExpiry, Channel, ClientCheck, ClientId, CloseKind,
-    ClosedListener, ConnectionId, Endpoint, HostInfo, Incident, IoError, IoReply, IoRequest,
-    MachineId, Message, NodeId, OpenError, OpenedVolume, Part, Settings, Slot, VolumeId,
-    VolumeSelector, Weight,
+    ClosedListener, ConnectionId, ConnectionNumber, Endpoint, HostInfo, Incident, IoError, IoReply,
+    IoRequest, MachineId, Message, NodeId, NumberedConnection, OpenError, OpenedVolume, Part,
+    Refusal, Settings, Slot, VolumeId, VolumeSelector, Weight,
     clock::Clock,
     context::Context,
     discovery::{directory::Directory, search::Overlay},
@@ -82,15 +82,15 @@ pub enum Event {
     Send { to: Endpoint, message: Message },
     /// Answers [`Gateway::open_connection`].
     Opened { connection: ConnectionId, result: Result<OpenedVolume, OpenError> },
+    /// Answers [`Gateway::open_connection`] of a guest that the writer rules do not admit.
+    /// `message` describes `refusal` for its user.
+    Refused { connection: ConnectionId, refusal: Refusal, message: String },
     /// Close the socket without answering its requests, so that the client reconnects and resends
     /// them. Then call [`Gateway::close_connection`].
     Close { connection: ConnectionId },
-    /// Call [`Gateway::finish_probe`] once the socket proves to be open: over TCP, when the client's
-    /// kernel acknowledges a byte that was sent later than `after`, in the time of [`Gateway::set_time`].
-    Probe { connection: ConnectionId, after: Duration },
-    /// Send the first byte of the next reply. A proxy notices that its client has left only when it
-    /// has something to forward.
-    SendEarlyByte { connection: ConnectionId },
+    /// Ask the kernel now whether the peer of this Unix socket has closed it. Then call
+    /// [`Gateway::close_connection`], or else [`Gateway::confirm_socket`].
+    CheckSocket { connection: ConnectionId },
     /// Pass this to [`Gateway::answer_client_check`].
     CheckClients(ClientCheck),
     /// Answers [`Gateway::submit_request`].
@@ -270,39 +270,32 @@ impl Gateway {
         }
     }
 
-    /// Always followed by [`Gateway::close_connection`], even if it fails.
+    /// `tag` is the `TAG` of a plain export name. Always followed by [`Gateway::close_connection`],
+    /// even if it fails.
     pub fn open_connection(
         &mut self,
         connection: ConnectionId,
         selector: VolumeSelector,
         client: ClientId,
+        tag: Option<String>,
     ) {
-        self.lookups.add_connection(connection, selector, client);
+        let (number, has_volume_id) = (ConnectionNumber::default(), selector.id.is_some());
+        let identity = NumberedConnection { client, number, tag, has_volume_id };
+        self.lookups.add_connection(connection, selector, identity);
         self.start_connection_lookup(connection);
     }
 
     /// Returns the last size of the deleted `volume`, if `client` was using it.
     pub fn find_deleted_size(&self, volume: VolumeId, client: &ClientId) -> Option<u64> {
         let config = self.context.routes.get(volume)?.config.as_ref()?;
-        let readers = config.readers.iter().map(|reader| &reader.client);
-        let is_user = readers.chain(config.list_writing_clients()).any(|it| it.may_be(client));
-        (config.is_deleted && (is_user || config.is_fenced(client))).then_some(config.size_bytes)
+        let mut records = config.writer.list_unfenced_records().chain(&config.writer.fences);
+        (config.is_deleted && records.any(|it| it.client.may_be(client)))
+            .then_some(config.size_bytes)
     }
 
     /// `cookie` is only echoed. The caller bounds the number and bytes of unanswered requests.
     pub fn submit_request(&mut self, connection: ConnectionId, cookie: u64, request: IoRequest) {
         self.frontend.submit(&mut self.context, connection, cookie, request);
-    }
-
-    /// Counts `delay`, for which the caller deferred the request that it has just submitted, towards `writer_wait`.
-    pub fn backdate_request(&mut self, connection: ConnectionId, cookie: u64, delay: Duration) {
-        self.frontend.backdate_request(connection, cookie, delay);
-    }
-
-    /// Makes other connections' writes to `bytes` wait, for a request that the caller submits in parts.
-    /// It replaces the connection's previous range, so an empty one releases that.
-    pub fn reserve_range(&mut self, connection: ConnectionId, bytes: std::ops::Range<u64>) {
-        self.frontend.reserve_range(connection, bytes);
     }
 
     /// Requests not yet started never start, and no more events name the connection. After
@@ -315,27 +308,21 @@ impl Gateway {
             Event::Opened { connection: other, .. }
             | Event::Completed { connection: other, .. }
             | Event::Close { connection: other }
-            | Event::SendEarlyByte { connection: other }
-            | Event::Probe { connection: other, .. } => *other != connection,
+            | Event::Refused { connection: other, .. }
+            | Event::CheckSocket { connection: other } => *other != connection,
             _ => true,
         });
     }
 
-    /// Answers [`Event::Probe`].
-    pub fn finish_probe(&mut self, connection: ConnectionId) {
-        self.frontend.finish_probe(connection);
+    /// Answers [`Event::CheckSocket`]: the peer has not closed the socket.
+    pub fn confirm_socket(&mut self, connection: ConnectionId) {
+        self.frontend.confirm_socket(&mut self.context, connection);
     }
 
-    /// Says whether the client's kernel has answered nothing for `writer_timeout`, so that another
-    /// client may displace it.
-    pub fn set_connection_silent(&mut self, connection: ConnectionId, is_silent: bool) {
-        self.frontend.set_silent(connection, is_silent);
-    }
-
-    /// Says whether the client has left while writes of it are unread or unanswered. The volume's
-    /// handshakes wait for those.
-    pub fn set_finishing_writes(&mut self, connection: ConnectionId, is_finishing: bool) {
-        self.frontend.set_finishing_writes(connection, is_finishing);
+    /// The peer has closed its socket after NBD_CMD_DISC, and writes before that are unread or
+    /// unanswered. The volume's handshakes wait until the connection is closed.
+    pub fn start_draining(&mut self, connection: ConnectionId) {
+        self.frontend.start_draining(connection);
     }
 
     pub fn answer_client_check(

@@ -4,15 +4,14 @@ use std::{io, time::Duration};
 
 use mio::{Registry, Token};
 use qvol_core::{
-    CloseKind, ConnectionId, Gateway, OpenError, OpenedVolume,
+    CloseKind, ConnectionId, Gateway, VolumeId, VolumeSelector,
     flow::{MAX_LIGHT_BYTES, WorkBudget},
 };
-use qvol_nbd::{INPUT_CAPACITY, Input, Output, ProtocolError};
+use qvol_nbd::{INPUT_CAPACITY, Input, Output, ProtocolError, Refusal};
 
 use super::{
     ExportPolicy,
     budget::Account,
-    export_name::ExportName,
     listener::Accepted,
     negotiation::{Negotiation, Step, Target},
     requests::{Departure, Requests, Wait},
@@ -76,9 +75,9 @@ pub struct Connection {
 
 impl Connection {
     pub fn register(accepted: Accepted, registry: &Registry, token: Token) -> io::Result<Self> {
-        let Accepted { socket, peer, tls_policy, tls_config, .. } = accepted;
+        let Accepted { socket, peer, tls_policy, tls_config } = accepted;
         let mut output = Output::default();
-        let target = Target::new(&peer, ExportName::default());
+        let target = Target::new(&peer, VolumeSelector::default().into());
         let negotiation = Negotiation::new(peer, tls_policy, tls_config, &mut output);
         Ok(Self {
             address_pair: get_address_pair(&socket),
@@ -257,11 +256,12 @@ impl Connection {
         }
     }
 
-    /// Answers the option that asked for the volume.
+    /// Answers the option that asked for the volume. `result` has its size in bytes.
     pub fn finish_open(
         &mut self,
         id: ConnectionId,
-        result: Result<OpenedVolume, OpenError>,
+        volume: Option<VolumeId>,
+        result: Result<u64, Refusal>,
         account: Account,
         node: &mut Gateway,
         policy: &ExportPolicy,
@@ -269,18 +269,7 @@ impl Connection {
         let Phase::Negotiating(negotiation) = &mut self.phase else {
             return Err(io::Error::other("the node opened a connection twice").into());
         };
-        let volume = result.as_ref().ok().map(|opened| opened.volume);
-        // QEMU retries a refused reconnection for all of its `reconnect-delay`. Only a reply to a
-        // request tells it that the volume is gone.
-        let result = result.or_else(|error| {
-            let volume = self.target.volume.id.filter(|_| error == OpenError::DeletedVolume);
-            let deleted = volume.and_then(|volume| {
-                let size_bytes = node.find_deleted_size(volume, &self.target.client)?;
-                Some(OpenedVolume { volume, size_bytes })
-            });
-            deleted.ok_or(error)
-        });
-        match negotiation.answer_open(result, &self.target, policy, &mut self.output) {
+        match negotiation.answer_open(result, policy, &mut self.output) {
             Ok(Some(session)) => {
                 self.phase = Phase::Serving(Box::new(Requests::new(id, volume, session, account)));
                 self.waited_seconds = 0;

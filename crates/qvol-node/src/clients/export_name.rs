@@ -1,30 +1,56 @@
-//! The export name of a handshake: `NAME[:VOLUME_ID][@ID]`.
+//! The export name of a handshake. `docs/nbd.md` lists its forms.
 
 use std::str::FromStr;
 
-use qvol_core::{VolumeSelector, validate_name};
+use qvol_core::{ClientName, VolumeSelector, validate_name};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+const FORMS: &str = "NAME[:VOLUME_ID][+TAG], NAME@ID or NAME:VOLUME_ID@ID[+N]";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExportName {
     pub volume: VolumeSelector,
-    /// The client's `ID`.
-    pub label: Option<String>,
+    pub client: ClientName,
+    /// Only of a [`ClientName::Plain`].
+    pub tag: Option<String>,
+}
+
+impl ExportName {
+    /// Whether several connections with this name may write together.
+    pub fn has_shared_group(&self, is_remote: bool) -> bool {
+        self.client == ClientName::Plain && (self.tag.is_some() || !is_remote)
+    }
+}
+
+impl From<VolumeSelector> for ExportName {
+    fn from(volume: VolumeSelector) -> Self {
+        Self { volume, client: ClientName::Plain, tag: None }
+    }
 }
 
 impl FromStr for ExportName {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let (volume, label) = split_suffix(text, '@');
-        let (name, id) = split_suffix(volume, ':');
-        [name].into_iter().chain(label).try_for_each(validate_name)?;
-        let parse_id = |id: &str| {
-            (id.parse().ok().filter(|_| id.len() == 16))
-                .ok_or_else(|| format!("invalid volume id {id:.80?}: use 16 hexadecimal digits"))
-        };
-        let volume = VolumeSelector { name: name.to_owned(), id: id.map(parse_id).transpose()? };
-        Ok(Self { volume, label: label.map(str::to_owned) })
+        parse_export(text).map_err(|error| format!("the export name must be {FORMS}; {error}"))
     }
+}
+
+fn parse_export(text: &str) -> Result<ExportName, String> {
+    let (volume, guest) = split_suffix(text, '@');
+    let (volume, tag) = if guest.is_none() { split_suffix(volume, '+') } else { (volume, None) };
+    let (name, id) = split_suffix(volume, ':');
+    [name].into_iter().chain(tag).try_for_each(validate_name)?;
+    let parse_id = |id: &str| {
+        (id.parse().ok().filter(|_| id.len() == 16 && !id.starts_with('+')))
+            .ok_or_else(|| format!("invalid volume id {id:.80?}: use 16 hexadecimal digits"))
+    };
+    let volume = VolumeSelector { name: name.to_owned(), id: id.map(parse_id).transpose()? };
+    let client = match guest {
+        None => ClientName::Plain,
+        Some(guest) if volume.id.is_some() => ClientName::Guest(guest.parse()?),
+        Some(id) => validate_name(id).map(|()| ClientName::Proxied(id.to_owned()))?,
+    };
+    Ok(ExportName { volume, client, tag: tag.map(str::to_owned) })
 }
 
 fn split_suffix(text: &str, separator: char) -> (&str, Option<&str>) {
@@ -33,22 +59,46 @@ fn split_suffix(text: &str, separator: char) -> (&str, Option<&str>) {
 
 #[cfg(test)]
 mod tests {
-    use qvol_core::VolumeId;
+    use qvol_core::{GuestName, VolumeId};
 
     use super::*;
 
     #[test]
-    fn the_volume_id_and_the_client_id_are_optional_and_checked() {
-        for (text, id, label) in [
-            ("vm", None, None),
-            ("vm@a", None, Some("a")),
-            ("vm:00000000000000ff", Some(VolumeId(255)), None),
-            ("vm:00000000000000ff@a", Some(VolumeId(255)), Some("a")),
+    fn each_form_parses() {
+        let build_guest = |suffix| ClientName::Guest(GuestName { id: "a".into(), suffix });
+        let id = Some(VolumeId(255));
+        for (text, id, client, tag) in [
+            ("vm", None, ClientName::Plain, None),
+            ("vm+job", None, ClientName::Plain, Some("job")),
+            ("vm@a", None, ClientName::Proxied("a".into()), None),
+            ("vm:00000000000000ff", id, ClientName::Plain, None),
+            ("vm:00000000000000ff+7", id, ClientName::Plain, Some("7")),
+            ("vm:00000000000000ff@a", id, build_guest(0), None),
+            ("vm:00000000000000ff@a+7", id, build_guest(7), None),
         ] {
             let volume = VolumeSelector { name: "vm".into(), id };
-            assert_eq!(text.parse(), Ok(ExportName { volume, label: label.map(String::from) }));
+            assert_eq!(text.parse(), Ok(ExportName { volume, client, tag: tag.map(String::from) }));
         }
-        for text in ["", "vm@", "vm:", "vm:ff@a", "vm@a:00000000000000ff", "vm@a@b", ":@"] {
+    }
+
+    #[test]
+    fn other_names_are_refused() {
+        for text in [
+            "",
+            ":@",
+            "vm@",
+            "vm:",
+            "vm+",
+            "vm:ff@a",
+            "vm@a@b",
+            "vm+a+b",
+            "vm+a@b",
+            "vm@a+1",
+            "vm@a:00000000000000ff",
+            "vm+a:00000000000000ff",
+            "vm:+0000000000000ff@a",
+            "vm:00000000000000ff@a+b",
+        ] {
             assert!(text.parse::<ExportName>().is_err(), "{text}");
         }
     }

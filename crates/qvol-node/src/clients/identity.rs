@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     fs, io,
-    net::IpAddr,
     os::{
         fd::{AsFd, OwnedFd},
         unix::fs::MetadataExt,
@@ -14,14 +13,12 @@ use nix::sys::socket::{
     getsockopt,
     sockopt::{PeerCredentials, PeerPidfd},
 };
-use qvol_core::{ClientId, ClientState, NamespacedPid, Origin, ProcessHint, ProcessId};
+use qvol_core::{ClientId, ClientState, NamespacedPid, ProcessId};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
     process::{Pid, PidfdFlags, pidfd_open, test_kill_process},
 };
-
-use super::export_name::ExportName;
 
 /// Before pidfs, which came with Linux 6.9, all pidfds share one inode.
 const PIDFS_MAGIC: u64 = 0x5049_4446;
@@ -58,7 +55,7 @@ impl ProcessTable {
     }
 
     /// Returns the process that connected the Unix socket `socket`.
-    pub fn identify_peer(&mut self, socket: impl AsFd) -> io::Result<Peer> {
+    pub fn identify_peer(&mut self, socket: impl AsFd) -> io::Result<ProcessId> {
         let number = getsockopt(&socket, PeerCredentials)?.pid() as u32;
         let pid = (number != 0).then_some(NamespacedPid { namespace: self.pid_namespace, number });
         let pidfd = open_peer_pidfd(socket)?;
@@ -67,12 +64,11 @@ impl ProcessTable {
             pidfs_inode: pidfd.as_ref().map(|(inode, _)| *inode),
             pid,
             start_time: self.read_start_time(number)?,
-            origin: Origin::Unknown,
         };
         if let (None, Some((inode, pidfd))) = (pid, pidfd) {
             self.watch_process(inode, pidfd);
         }
-        Ok(Peer::Local(process))
+        Ok(process)
     }
 
     /// Makes room by forgetting the oldest process that has exited, or else the oldest.
@@ -86,37 +82,23 @@ impl ProcessTable {
         }
     }
 
+    /// Returns the state of a `client` that has no connection.
     pub fn get_state(&self, client: &ClientId) -> ClientState {
-        // A proxy may outlive its guest. An exit proves nothing, because another process can have this identity.
-        if let ClientId::Labeled { last_process: ProcessHint(Some(process)), .. } = client
-            && process.origin != Origin::Unknown
-            && self.get_state(&ClientId::Local { process: *process.clone(), label: None })
-                == ClientState::Running
-        {
-            return ClientState::Running;
-        }
-        let is_visible = |process: ProcessId| {
-            process.pidfs_inode.is_some_and(|inode| self.watched.contains_key(&inode))
-                || process.pid.is_some_and(|pid| pid.namespace == self.pid_namespace)
-        };
         if client.get_boot_id().is_some_and(|boot_id| boot_id != self.boot_id) {
             ClientState::OtherBoot
-        } else if self.is_dead(client) {
+        } else if client.get_process().is_some_and(|process| self.is_dead(process)) {
             ClientState::Exited
-        } else if client.get_process().is_some_and(is_visible) {
-            ClientState::Running
         } else {
             ClientState::Unknown
         }
     }
 
-    /// Whether `client` is a process of this machine that has certainly exited. A process that
-    /// merely cannot be seen from here is not dead.
-    fn is_dead(&self, client: &ClientId) -> bool {
-        let Some(process) = client.get_process().filter(|other| other.boot_id == self.boot_id)
-        else {
+    /// Whether `process` is one of this machine that has certainly exited. A process that merely
+    /// cannot be seen from here is not dead.
+    fn is_dead(&self, process: &ProcessId) -> bool {
+        if process.boot_id != self.boot_id {
             return false;
-        };
+        }
         if let Some(pidfd) = process.pidfs_inode.and_then(|inode| self.watched.get(&inode)) {
             return has_exited(pidfd);
         }
@@ -152,27 +134,6 @@ impl ProcessTable {
     }
 }
 
-/// What a socket tells of its client.
-pub enum Peer {
-    Local(ProcessId),
-    Remote(IpAddr),
-}
-
-impl Peer {
-    /// Returns the identity of the client that asks for `export`.
-    pub fn get_client(&self, export: &ExportName) -> ClientId {
-        match (self, export.label.clone()) {
-            (&Self::Remote(address), label) => ClientId::Remote { address, label },
-            // With `NAME@ID` the process may be a proxy, whose exit proves nothing.
-            (Self::Local(process), Some(label)) if export.volume.id.is_none() => {
-                let last_process = ProcessHint(Some(Box::new(process.clone())));
-                ClientId::Labeled { boot_id: process.boot_id.clone(), label, last_process }
-            }
-            (Self::Local(process), label) => ClientId::Local { process: process.clone(), label },
-        }
-    }
-}
-
 /// Returns the pidfd of the peer of `socket` with its inode, if the kernel has pidfs.
 fn open_peer_pidfd(socket: impl AsFd) -> io::Result<Option<(u64, OwnedFd)>> {
     use nix::errno::Errno::{EMFILE, ENFILE, ENOMEM};
@@ -203,12 +164,11 @@ mod tests {
 
     fn identify_self(table: &mut ProcessTable) -> ProcessId {
         let (socket, _peer) = UnixStream::pair().unwrap();
-        let Peer::Local(process) = table.identify_peer(&socket).unwrap() else { unreachable!() };
-        process
+        table.identify_peer(&socket).unwrap()
     }
 
     fn is_dead(table: &ProcessTable, process: ProcessId) -> bool {
-        table.is_dead(&ClientId::Local { process, label: None })
+        table.is_dead(&process)
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::{IpAddr, TcpListener},
+    net::TcpListener,
     os::{
         fd::{AsFd, AsRawFd, OwnedFd},
         unix::net::UnixListener,
@@ -13,12 +13,13 @@ use std::{
 
 use ipnet::IpNet;
 use mio::{Interest, Registry, Token, unix::SourceFd};
+use qvol_core::Peer;
 use qvol_nbd::TlsPolicy;
 use qvol_transport::limit_retransmit_interval;
 use rustix::{io::ioctl_fionbio, net::sockopt};
 use rustls::ServerConfig;
 
-use super::identity::{Peer, ProcessTable};
+use super::identity::ProcessTable;
 
 /// A client that has lost its connection answers with a reset, which its reconnection waits for.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,8 +41,6 @@ pub struct Listener {
 pub struct Accepted {
     pub socket: OwnedFd,
     pub peer: Peer,
-    /// `None` on the Unix socket.
-    pub address: Option<IpAddr>,
     pub tls_policy: TlsPolicy,
     pub tls_config: Option<Arc<ServerConfig>>,
 }
@@ -64,15 +63,9 @@ impl Listener {
     pub fn accept(&mut self, processes: &mut ProcessTable) -> Option<io::Result<Accepted>> {
         let result = match &self.socket {
             ListenerSocket::Unix(listener) => listener.accept().map(|(socket, _)| {
-                let peer = processes.identify_peer(&socket)?;
+                let peer = Peer::Process(processes.identify_peer(&socket)?);
                 let tls_policy = TlsPolicy::Unavailable;
-                Ok(Accepted {
-                    socket: socket.into(),
-                    peer,
-                    address: None,
-                    tls_policy,
-                    tls_config: None,
-                })
+                Ok(Accepted { socket: socket.into(), peer, tls_policy, tls_config: None })
             }),
             ListenerSocket::Tcp { socket, allowed_networks, tls } => {
                 socket.accept().map(|(socket, address)| {
@@ -86,8 +79,7 @@ impl Listener {
                     configure_tcp(&socket)?;
                     Ok(Accepted {
                         socket: socket.into(),
-                        peer: Peer::Remote(address),
-                        address: Some(address),
+                        peer: Peer::Address(address),
                         tls_policy,
                         tls_config: tls.clone(),
                     })

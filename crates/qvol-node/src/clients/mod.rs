@@ -28,8 +28,9 @@ use ipnet::IpNet;
 use mio::{Registry, Token, event::Event};
 use qvol_core::{
     ClientCheck, CloseKind, ConnectionId, Gateway, IoError, IoReply, LoopMetrics, OpenError,
-    OpenedVolume, flow::WorkBudget,
+    OpenedVolume, Peer, VolumeId, flow::WorkBudget,
 };
+use qvol_nbd::Refusal;
 use qvol_transport::credentials::Credentials;
 use rustls::ServerConfig;
 use slab::Slab;
@@ -41,7 +42,7 @@ use self::{
     connection::{CloseReason, Connection, Phase, Readiness},
     identity::ProcessTable,
     listener::{Accepted, Listener, ListenerSocket},
-    negotiation::Step,
+    negotiation::{Step, Target},
     requests::Requests,
     resets::Resets,
     turns::Turns,
@@ -222,6 +223,7 @@ impl Clients {
         });
     }
 
+    /// Answers [`qvol_core::Event::Opened`].
     pub fn finish_open(
         &mut self,
         id: ConnectionId,
@@ -229,15 +231,38 @@ impl Clients {
         node: &mut Gateway,
     ) {
         let Some(index) = self.find_connection(id) else { return };
+        let Target { volume: selector, client, .. } = &self.connections[index].target;
+        let size_bytes = result.map(|opened| opened.size_bytes).or_else(|error| {
+            // QEMU retries a refused reconnection for all of its `reconnect-delay`. Only a reply to
+            // a request tells it that the volume is gone.
+            let deleted = selector.id.filter(|_| error == OpenError::DeletedVolume);
+            (deleted.and_then(|volume| node.find_deleted_size(volume, client)))
+                .ok_or_else(|| Refusal::Unknown(format!("volume \"{selector}\": {error}")))
+        });
+        self.answer_open(id, result.ok().map(|opened| opened.volume), size_bytes, node);
+    }
+
+    /// Answers [`qvol_core::Event::Refused`].
+    pub fn refuse_open(&mut self, id: ConnectionId, message: String, node: &mut Gateway) {
+        self.answer_open(id, None, Err(Refusal::Forbidden(message)), node);
+    }
+
+    fn answer_open(
+        &mut self,
+        id: ConnectionId,
+        volume: Option<VolumeId>,
+        result: Result<u64, Refusal>,
+        node: &mut Gateway,
+    ) {
+        let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
         self.needs_poll = true;
-        let volume = result.as_ref().ok().map(|opened| opened.volume);
         let mut others = self.connections.iter().filter_map(|(_, other)| other.get_requests());
         let sibling = others.find(|other| volume.is_some() && other.volume == volume);
         let volume_usage = sibling.map(|it| it.account.get_volume_usage()).unwrap_or_default();
         let account = Account::new(self.usage.clone(), volume_usage);
         if let Err(reason) =
-            self.connections[index].finish_open(id, result, account, node, &self.policy)
+            self.connections[index].finish_open(id, volume, result, account, node, &self.policy)
         {
             self.close_connection(index, &reason, node);
         }
@@ -373,7 +398,7 @@ impl Clients {
 
     fn add_connection(&mut self, accepted: Accepted, node: &mut Gateway) -> io::Result<()> {
         let index = self.connections.vacant_key();
-        let peer_address = accepted.address;
+        let peer_address = if let Peer::Address(it) = accepted.peer { Some(it) } else { None };
         self.connections.insert(Connection::register(accepted, &self.registry, Token(index))?);
         self.schedule(index);
         if let Some((index, error)) = self.admission.insert(index, peer_address) {
@@ -395,7 +420,7 @@ impl Clients {
         self.open_count += 1;
         let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);
         negotiation.step = Step::Opening(id);
-        node.open_connection(id, target.volume.clone(), target.client.clone());
+        node.open_connection(id, target.volume.clone(), target.client.clone(), target.tag.clone());
     }
 
     fn find_connection(&self, id: ConnectionId) -> Option<usize> {

@@ -2,13 +2,13 @@
 
 use std::{io, sync::Arc};
 
-use qvol_core::{ClientId, ConnectionId, Gateway, OpenError, OpenedVolume, VolumeSelector};
+use qvol_core::{ClientId, ClientName, ConnectionId, Gateway, Peer, VolumeSelector};
 use qvol_nbd::{
     Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal, Session, TlsPolicy,
 };
 use rustls::ServerConfig;
 
-use super::{ExportPolicy, export_name::ExportName, identity::Peer, stream::Stream};
+use super::{ExportPolicy, export_name::ExportName, stream::Stream};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -27,11 +27,17 @@ pub enum Step {
 pub struct Target {
     pub volume: VolumeSelector,
     pub client: ClientId,
+    pub tag: Option<String>,
 }
 
 impl Target {
-    pub fn new(peer: &Peer, export: ExportName) -> Self {
-        Self { client: peer.get_client(&export), volume: export.volume }
+    pub fn new(peer: &Peer, ExportName { volume, client: name, tag }: ExportName) -> Self {
+        let peer = match (peer, &name) {
+            // The process may be a proxy, whose exit proves nothing.
+            (Peer::Process(process), ClientName::Proxied(_)) => Peer::Boot(process.boot_id.clone()),
+            _ => peer.clone(),
+        };
+        Self { volume, client: ClientId { name, peer }, tag }
     }
 }
 
@@ -93,7 +99,7 @@ impl Negotiation {
         if !policy.allows(name) {
             return Err(Refusal::Forbidden(format!("this socket does not serve volume {name:?}")));
         }
-        let is_remote = matches!(self.peer, Peer::Remote(_));
+        let is_remote = matches!(self.peer, Peer::Address(_));
         self.allows_multi_connection = policy.is_read_only || export.has_shared_group(is_remote);
         // NBD_OPT_INFO only asks for the size, and must not take a guest's role.
         if self.handshake.is_query() {
@@ -108,24 +114,20 @@ impl Negotiation {
         stream.start_tls(self.tls_config.clone().ok_or(io::Error::other("TLS is not configured"))?)
     }
 
-    /// Answers the option that asked for `target`. Returns a session if the handshake is over.
+    /// Answers the option that asked for a volume, with its size in bytes. Returns a session if the
+    /// handshake is over.
     pub fn answer_open(
         &mut self,
-        result: Result<OpenedVolume, OpenError>,
-        target: &Target,
+        result: Result<u64, Refusal>,
         policy: &ExportPolicy,
         output: &mut Output,
     ) -> Result<Option<Session>, ProtocolError> {
         self.step = Step::Options;
-        let result = match result {
-            Ok(OpenedVolume { size_bytes, .. }) => Ok(Export {
-                size_bytes,
-                is_read_only: policy.is_read_only,
-                allows_multi_connection: self.allows_multi_connection,
-            }),
-            Err(OpenError::Refused(message)) => Err(Refusal::Forbidden(message)),
-            Err(error) => Err(Refusal::Unknown(format!("volume \"{}\": {error}", target.volume))),
+        let build_export = |size_bytes| Export {
+            size_bytes,
+            is_read_only: policy.is_read_only,
+            allows_multi_connection: self.allows_multi_connection,
         };
-        self.handshake.answer_open(result, output)
+        self.handshake.answer_open(result.map(build_export), output)
     }
 }

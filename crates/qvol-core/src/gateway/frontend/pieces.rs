@@ -30,17 +30,8 @@ pub(super) struct WritePiece {
     pub superseded: Vec<u64>,
     pub connection: ConnectionId,
     pub blocks: Range<u64>,
-    /// The blocks of all pieces of the request that queued this one.
-    pub request_blocks: Range<u64>,
     pub write: Write,
     pub share: PieceShare,
-}
-
-impl WritePiece {
-    /// Returns the request that queued this piece.
-    pub fn get_oldest_request(&self) -> u64 {
-        *self.superseded.first().unwrap_or(&self.request)
-    }
 }
 
 /// A [`RequestShare`] whose age is not known yet.

@@ -6,9 +6,8 @@ use std::{
     time::Duration,
 };
 
-use super::{
-    pieces::{PieceShare, ReadPiece, Request, WritePiece, check_range, split_read, split_write},
-    reservations::Reservations,
+use super::pieces::{
+    PieceShare, ReadPiece, Request, WritePiece, check_range, split_read, split_write,
 };
 use crate::{
     BLOCK_BYTES, ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind,
@@ -20,22 +19,6 @@ const WINDOW_BYTES: u64 = 4 << 20;
 const WINDOW_COUNT: usize = 256;
 /// Outlasts the next check of a dropped request, which shows whether it was dropped again.
 const DROP_TIMEOUT: Duration = RETRANSMIT_INTERVAL.saturating_mul(2);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum WritePermission {
-    Granted,
-    /// Expected soon, so later writes to the same blocks wait.
-    Pending,
-    Denied,
-}
-
-/// Decides which connection's writes may start.
-pub(super) trait WriteGate {
-    fn get_permission(&self, now: Duration, id: ConnectionId) -> WritePermission;
-
-    /// Called for a write that nothing else holds back. It starts if this returns true.
-    fn try_start_write(&mut self, uptime: Duration, id: ConnectionId, blocks: &Range<u64>) -> bool;
-}
 
 #[derive(Clone, Debug, Hash)]
 struct InFlight<Piece> {
@@ -80,7 +63,6 @@ impl DroppedRequests {
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RequestQueue {
-    pub reservations: Reservations,
     requests: BTreeMap<u64, Request>,
     /// By flow, so that no client waits for another's backlog.
     queued_reads: Scheduler<u64, ReadPiece>,
@@ -174,13 +156,12 @@ impl RequestQueue {
             IoRequest::Write { .. } | IoRequest::Zero { .. } => {
                 let data = if let IoRequest::Write { data, .. } = io { Some(data) } else { None };
                 let has_data = data.is_some();
-                let blocks = bytes.start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES);
                 let mut writes = split_write(bytes, data).peekable();
                 while let Some(write) = writes.next() {
                     request.unanswered_count += 1;
                     let data_bytes = if has_data { write.get_payload_bytes() as u64 } else { 0 };
                     let share = PieceShare::new(writes.peek().is_none(), data_bytes, context.now);
-                    self.queue_write(id, connection, blocks.clone(), write, share);
+                    self.queue_write(id, connection, write, share);
                 }
             }
         }
@@ -193,7 +174,6 @@ impl RequestQueue {
         &mut self,
         request: u64,
         connection: ConnectionId,
-        request_blocks: Range<u64>,
         write: Write,
         share: PieceShare,
     ) {
@@ -213,7 +193,6 @@ impl RequestQueue {
                 superseded: Vec::new(),
                 connection,
                 blocks,
-                request_blocks,
                 write,
                 share,
             }),
@@ -238,13 +217,12 @@ impl RequestQueue {
         }
     }
 
-    /// Starts the queued writes that `gate` admits, but never a second write to a
-    /// block: a retry of the first could then overwrite it.
+    /// Starts the queued writes of the connections for which `may_write` holds, but never a second
+    /// write to a block: a retry of the first could then overwrite it.
     pub fn start_writes(
         &mut self,
         now: Duration,
-        uptime: Duration,
-        gate: &mut impl WriteGate,
+        may_write: impl Fn(ConnectionId) -> bool,
         mut send: impl FnMut(FrontendMessage),
     ) {
         if self.dropped_writes.retain_pending(now, &self.writes) {
@@ -252,11 +230,6 @@ impl RequestQueue {
         }
         // The writes passed over keep their order against later ones, so that none starves.
         let mut passed_over: Vec<Range<u64>> = Vec::new();
-        let queued = (self.queued_writes.iter())
-            .map(|piece| (piece.connection, piece.get_oldest_request(), &piece.request_blocks));
-        let mut reservations = self.reservations.start_pass(self.last_request, queued, |id| {
-            gate.get_permission(now, id) != WritePermission::Denied
-        });
         let mut index = 0;
         while let Some(piece) = self.queued_writes.get(index) {
             let number = (self.write_count + 1) * 2;
@@ -267,23 +240,13 @@ impl RequestQueue {
             {
                 break;
             }
-            let permission = gate.get_permission(now, piece.connection);
-            if permission == WritePermission::Denied
-                || reservations.hold_write(
-                    piece.connection,
-                    piece.get_oldest_request(),
-                    &piece.request_blocks,
-                )
-            {
+            if !may_write(piece.connection) {
                 index += 1;
                 continue;
             }
             let mut busy =
                 passed_over.iter().chain(self.writes.values().map(|sent| &sent.piece.blocks));
-            if permission == WritePermission::Pending
-                || busy.any(|blocks| is_overlapping(blocks, &piece.blocks))
-                || !gate.try_start_write(uptime, piece.connection, &piece.blocks)
-            {
+            if busy.any(|blocks| is_overlapping(blocks, &piece.blocks)) {
                 passed_over.push(piece.blocks.clone());
                 index += 1;
             } else if let Some(piece) = self.queued_writes.remove(index) {
@@ -384,30 +347,12 @@ impl RequestQueue {
         }
     }
 
-    /// See [`crate::Gateway::backdate_request`].
-    pub fn backdate_request(&mut self, connection: ConnectionId, cookie: u64, delay: Duration) {
-        if let Some(request) = self.requests.values_mut().next_back()
-            && (request.connection, request.cookie) == (connection, cookie)
-        {
-            request.submitted_at = request.submitted_at.saturating_sub(delay);
-        }
-    }
-
-    /// Fails the queued writes for which `must_fail` holds, given their connection and submission time.
-    pub fn refuse_queued_writes(
-        &mut self,
-        context: &mut Context,
-        mut must_fail: impl FnMut(ConnectionId, Duration) -> bool,
-    ) {
+    /// Fails the writes of `connection` that have not started.
+    pub fn refuse_queued_writes(&mut self, context: &mut Context, connection: ConnectionId) {
         for piece in std::mem::take(&mut self.queued_writes) {
-            if self
-                .requests
-                .get(&piece.get_oldest_request())
-                .is_none_or(|request| must_fail(piece.connection, request.submitted_at))
-            {
-                self.finish_write(context, piece, Err(IoError::NotWriter));
-            } else {
-                self.queued_writes.push_back(piece);
+            match piece.connection == connection {
+                true => self.finish_write(context, piece, Err(IoError::NotWriter)),
+                false => self.queued_writes.push_back(piece),
             }
         }
     }
@@ -425,26 +370,26 @@ impl RequestQueue {
         self.remove_connection(connection);
     }
 
-    /// The writes in flight are never sent again.
-    pub fn abandon_writes(&mut self) {
-        self.writes.clear();
+    /// Fails the writes in flight, which are never sent again.
+    pub fn abandon_writes(&mut self, context: &mut Context) {
+        for sent in std::mem::take(&mut self.writes).into_values() {
+            self.finish_write(context, sent.piece, Err(IoError::NotWriter));
+        }
         self.write_bytes = 0;
     }
 
     /// Whether `connection` has a write queued or in flight.
     pub fn has_writes(&self, connection: ConnectionId) -> bool {
-        let in_flight = self.writes.values().map(|sent| &sent.piece);
-        self.queued_writes.iter().chain(in_flight).any(|piece| piece.connection == connection)
+        self.queued_writes.iter().any(|piece| piece.connection == connection)
+            || self.has_sent_writes(connection)
     }
 
-    pub fn has_overdue_request(&self, now: Duration, connection: ConnectionId) -> bool {
-        let oldest = self.requests.values().find(|request| request.connection == connection);
-        oldest.is_some_and(|request| now >= request.submitted_at + RETRANSMIT_INTERVAL)
+    pub fn has_sent_writes(&self, connection: ConnectionId) -> bool {
+        self.writes.values().any(|sent| sent.piece.connection == connection)
     }
 
     /// Forgets the connection's requests. Its writes in flight go on until their outcome is known.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        self.reservations.reserve_range(connection, 0..0);
         self.requests.retain(|_, request| request.connection != connection);
         self.queued_writes.retain(|piece| piece.connection != connection);
         self.queued_reads.retain(|_, piece| self.requests.contains_key(&piece.request));

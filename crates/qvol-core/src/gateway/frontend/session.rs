@@ -3,13 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use super::{
-    connections::{Connections, LINGER_TIME, RoleView},
+    connections::{Connections, RoleView},
+    departures::LINGER_TIME,
     queue::RequestQueue,
 };
 use crate::{
     AttachmentStatus, ClientId, CloseKind, ConnectionId, ControllerMessage, Epoch, Event,
-    FrontendMessage, IoRequest, Location, Message, NodeId, SessionAddress, SessionId,
-    SessionReport, SessionStatus, VolumeConfig, VolumeLocation, Weight, WriterStatus,
+    FrontendMessage, IoRequest, Location, Message, NodeId, NumberedConnection, SessionAddress,
+    SessionId, SessionReport, SessionStatus, VolumeConfig, VolumeLocation, Weight,
     context::Context,
     flow::Backoff,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
@@ -21,19 +22,15 @@ const STATUS_TIMEOUT: Duration = from_millis(400);
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Hash)]
-pub(crate) struct Attachment {
+pub(crate) struct Session {
     id: SessionId,
     /// From the controller's last status, or from a member until there is one.
     config: Arc<VolumeConfig>,
-    writer_status: WriterStatus,
     /// The deletion is committed. A member's `config.is_deleted` may never be.
     is_deleted: bool,
     pub(super) connections: Connections,
     closed_at: Duration,
-    pub(super) queue: RequestQueue,
-    /// Requests of fenced clients, with their cookies. They wait for one more status, which may
-    /// bring a handover that has already returned.
-    fenced_requests: Vec<(ConnectionId, u64, IoRequest)>,
+    queue: RequestQueue,
 
     /// The controller that requests go to.
     epoch: Option<Epoch>,
@@ -47,13 +44,15 @@ pub(crate) struct Attachment {
     path_at: Duration,
     /// `None` if a report must be sent at once.
     last_report: Option<Arc<SessionReport>>,
+    /// Of `last_report`.
+    report_sequence: u64,
     report_backoff: Backoff,
     needs_retransmit: bool,
     resigned_epoch: Option<Epoch>,
     takeover_request_count: u8,
 }
 
-impl Attachment {
+impl Session {
     pub fn new(context: &mut Context, config: Arc<VolumeConfig>) -> Self {
         Self {
             id: SessionId {
@@ -62,18 +61,17 @@ impl Attachment {
                 counter: context.allocate_token(),
             },
             config,
-            writer_status: WriterStatus::default(),
             is_deleted: false,
             connections: Connections::default(),
             closed_at: context.now,
             queue: RequestQueue::default(),
-            fenced_requests: Vec::new(),
             epoch: None,
             relay: None,
             status_at: None,
             answered_at: context.now,
             path_at: context.now,
             last_report: None,
+            report_sequence: 0,
             report_backoff: Backoff::default(),
             needs_retransmit: false,
             resigned_epoch: None,
@@ -85,17 +83,15 @@ impl Attachment {
         &mut self,
         context: &Context,
         id: ConnectionId,
-        client: ClientId,
-        is_pinned: bool,
+        identity: NumberedConnection,
     ) {
-        self.connections.add(context.now, id, client, is_pinned);
+        self.connections.add(context.now, id, identity);
         self.last_report = None;
     }
 
     pub fn remove_connection(&mut self, context: &Context, id: ConnectionId, kind: CloseKind) {
-        self.connections.remove(context.now, id, kind, self.queue.has_writes(id));
+        self.connections.remove(context.now, id, kind);
         self.queue.remove_connection(id);
-        self.fenced_requests.retain(|(other, ..)| *other != id);
         self.closed_at = context.now;
     }
 
@@ -106,28 +102,7 @@ impl Attachment {
         cookie: u64,
         request: IoRequest,
     ) {
-        if self.connections.is_fenced(id, request.is_write()) && !self.is_deleted {
-            self.fenced_requests.push((id, cookie, request));
-            self.last_report = None;
-        } else {
-            self.admit_request(context, id, cookie, request);
-        }
-    }
-
-    fn admit_fenced_requests(&mut self, context: &mut Context) {
-        for (id, cookie, request) in std::mem::take(&mut self.fenced_requests) {
-            self.admit_request(context, id, cookie, request);
-        }
-    }
-
-    fn admit_request(
-        &mut self,
-        context: &mut Context,
-        id: ConnectionId,
-        cookie: u64,
-        request: IoRequest,
-    ) {
-        match self.connections.admit_request(context, &mut self.queue, id, &request) {
+        match self.connections.admit_request(id, request.is_write()) {
             Ok(Some(flow)) => {
                 self.queue.submit(context, id, flow, cookie, request, self.config.size_bytes)
             }
@@ -140,44 +115,41 @@ impl Attachment {
         }
     }
 
-    pub fn is_client_leaving(&self, client: &ClientId) -> bool {
-        (self.connections.list_departures())
-            .any(|it| it.client == *client && it.has_effect(self.id, &self.config))
+    pub fn confirm_socket(&mut self, context: &mut Context, id: ConnectionId) {
+        let view = RoleView { session: self.id, config: &self.config };
+        self.connections.confirm_socket(context, &mut self.queue, view, id);
+    }
+
+    /// Returns the clients that have left, and whose last writes or departure have yet to take effect.
+    pub fn list_leaving_clients(&self) -> impl Iterator<Item = &ClientId> {
+        self.connections.list_leaving_clients(RoleView { session: self.id, config: &self.config })
     }
 
     pub fn is_finished(&self, context: &Context) -> bool {
         self.connections.get_count() == 0
             && (self.is_deleted
-                || (!self.connections.has_departures()
+                || (self.connections.departures.is_empty()
                     && !self.queue.has_orphaned_writes()
                     && context.get_elapsed(self.closed_at) > LINGER_TIME))
     }
 
-    /// Whether the config records which clients have left, and which may return to a later start.
+    /// Whether the config no longer records the clients that have left, or that end with this process.
     pub fn is_stopped(&self) -> bool {
-        let view =
-            RoleView { attachment: self.id, config: &self.config, status: self.writer_status };
-        let has_reader = self.config.readers.iter().any(|reader| reader.attachment == self.id);
-        let has_records = !(self.connections.has_client_with_id() || has_reader)
-            || self.last_report.as_ref().is_some_and(|report| {
-                report.is_stopping && self.config.has_recorded_clients(self.id, report)
-            });
-        self.is_deleted || (has_records && !self.connections.has_leaving_client(&view))
+        self.is_deleted
+            || (self.list_leaving_clients().next().is_none()
+                && !self.config.writer.has_plain_reader(self.id))
     }
 
     /// Fails the open connections, and returns those whose handshake must look the name up again.
     pub fn handle_deletion(&mut self, context: &mut Context) -> Vec<ConnectionId> {
         self.is_deleted = true;
-        let opening = self.connections.handle_deletion(context, &mut self.queue);
-        self.admit_fenced_requests(context);
-        opening
+        self.connections.handle_deletion(context, &mut self.queue)
     }
 
     /// Fails the open connections if no controller answers. Later ones may open, if a majority returns.
     pub fn handle_abandonment(&mut self, context: &mut Context) {
         if context.get_elapsed(self.answered_at) >= ABANDONMENT_TIMEOUT {
             self.connections.fail_open_connections(context, &mut self.queue);
-            self.admit_fenced_requests(context);
         }
     }
 
@@ -203,9 +175,19 @@ impl Attachment {
                 self.needs_retransmit = true;
             }
             ControllerMessage::Numbered { token, number } => {
-                self.connections.set_number(ConnectionId(token), number);
+                self.connections.set_number(context, token, number)
             }
-            ControllerMessage::CheckClients(_) => {}
+            ControllerMessage::Refused { connection, refusal } => {
+                let view = RoleView { session: self.id, config: &self.config };
+                self.connections.handle_refusal(
+                    context,
+                    &mut self.queue,
+                    view,
+                    connection,
+                    refusal,
+                );
+            }
+            ControllerMessage::CheckClients { .. } => {}
             // The delete may have fenced the writer too, whose requests must not fail with EPERM.
             ControllerMessage::Status(SessionStatus { config, .. }) if config.is_deleted => {
                 let location = Location { config, is_committed: true, has_controller: false };
@@ -229,35 +211,23 @@ impl Attachment {
         if self.status_at.is_some() && status.config.version < self.config.version {
             return;
         }
-        let writer_timeout = context.settings.writer_timeout;
-        let is_after_outage =
-            self.status_at.is_none_or(|at| context.get_elapsed(at) > writer_timeout);
         if let Some((epoch, previous_at)) = self.epoch.zip(self.status_at.replace(context.now))
             && self.relay.is_none()
         {
             context.latencies.record_renewal(epoch, previous_at, context.now);
         }
         (self.path_at, self.answered_at) = (context.now, context.now);
-        if status.writer.is_writer_connected_elsewhere
-            && !self.writer_status.is_writer_connected_elsewhere
-        {
-            self.connections.check_writing_connection(context);
-        }
-        self.writer_status = status.writer;
         let old_config = std::mem::replace(&mut self.config, status.config);
-        if old_config.writer_generation != self.config.writer_generation {
+        if old_config.writer.generation != self.config.writer.generation {
             self.last_report.take_if(|report| report.has_requests());
-            // The controller has dropped the reads that a client fenced here might have sent.
-            if self.config.has_fence_on(self.id) {
-                self.queue.mark_unsent();
-                self.needs_retransmit = true;
-            }
         }
-        let view =
-            RoleView { attachment: self.id, config: &self.config, status: self.writer_status };
-        self.connections.apply_config(context, &mut self.queue, &view);
-        self.connections.expire_writes(context, &mut self.queue, &self.config, is_after_outage);
-        self.admit_fenced_requests(context);
+        // The controller has dropped the reads that a fenced client might have sent.
+        if old_config.writer.fence_generation != self.config.writer.fence_generation {
+            self.queue.mark_unsent();
+            self.needs_retransmit = true;
+        }
+        let view = RoleView { session: self.id, config: &self.config };
+        self.connections.apply_config(context, &mut self.queue, view);
     }
 
     /// What was in flight to or from `node` may be lost.
@@ -295,7 +265,7 @@ impl Attachment {
         let is_usable = |node| {
             !context.is_impaired(node) && (node != epoch.node || self.resigned_epoch != Some(epoch))
         };
-        let is_writer = self.config.writer.as_ref().is_some_and(|it| it.attachment == self.id);
+        let is_writer = self.config.writer.get_holder_session() == Some(self.id);
         if !is_writer || self.epoch != Some(epoch) || is_usable(epoch.node) {
             return;
         }
@@ -344,15 +314,15 @@ impl Attachment {
             return;
         }
         self.update_path(context);
-        let view =
-            RoleView { attachment: self.id, config: &self.config, status: self.writer_status };
-        if let Some(status_at) = self.status_at {
-            self.connections.finish_handshakes(context, &mut self.queue, &view, status_at);
+        let view = RoleView { session: self.id, config: &self.config };
+        let is_changed = self.connections.is_changed;
+        if is_changed {
+            self.connections.advance_requests(context, &mut self.queue, view, self.status_at);
         }
         let Some((epoch, next_hop)) = self.epoch.zip(self.get_next_hop()) else { return };
         if self.status_at.is_some() {
             let address = self.build_address(epoch);
-            let (now, uptime) = (context.now, context.uptime);
+            let now = context.now;
             let mut send =
                 |message| context.send(next_hop, Message::ToController(address, message));
             if std::mem::take(&mut self.needs_retransmit) {
@@ -360,23 +330,20 @@ impl Attachment {
             }
             self.queue.start_reads(now, &mut send);
             if self.connections.is_writer() {
-                self.queue.start_writes(now, uptime, &mut self.connections, &mut send);
+                self.queue.start_writes(now, |id| self.connections.may_write(id), &mut send);
             }
         }
-        if !self.connections.take_change() && self.last_report.is_some() {
+        if !is_changed && self.last_report.is_some() {
             return;
         }
-        self.connections.start_probes(context, &mut self.queue, &view);
-        let source =
-            self.config.recovered_from.and_then(|it| context.routes.get_session_config(it));
         let report = SessionReport {
-            missed_writers: source.and_then(|source| self.config.find_missed_writers(source)),
             preferred_controller: self.choose_controller(context, preferred),
             machine: context.machine,
             is_stopping: context.is_stopping,
-            ..self.connections.build_report(&self.queue, &view)
+            ..self.connections.build_report(&self.queue, view)
         };
         if self.last_report.as_deref() != Some(&report) {
+            self.report_sequence += 1;
             self.report_backoff.reset();
             self.report_backoff.try_attempt(context.now, LEASE_INTERVAL);
             self.send_report(context, Arc::new(report));
@@ -384,8 +351,8 @@ impl Attachment {
     }
 
     fn build_address(&self, epoch: Epoch) -> SessionAddress {
-        let VolumeConfig { volume, writer_generation, .. } = *self.config;
-        SessionAddress { volume, epoch, attachment: self.id, writer_generation }
+        let (volume, writer_generation) = (self.config.volume, self.config.writer.generation);
+        SessionAddress { volume, epoch, session: self.id, writer_generation }
     }
 
     fn send_report(&mut self, context: &mut Context, report: Arc<SessionReport>) {
@@ -393,15 +360,14 @@ impl Attachment {
         let address = self.build_address(epoch);
         // The direct copy finds out when the relay is no longer needed.
         for node in [Some(epoch.node), self.relay].into_iter().flatten() {
-            context.send(
-                node,
-                Message::ToController(address, FrontendMessage::Report(report.clone())),
-            );
+            let message =
+                FrontendMessage::Report { sequence: self.report_sequence, report: report.clone() };
+            context.send(node, Message::ToController(address, message));
         }
         self.last_report = Some(report);
     }
 
-    /// `is_report_due` is set for all attachments at once, so that their reports share packets.
+    /// `is_report_due` is set for all sessions at once, so that their reports share packets.
     pub fn tick(&mut self, context: &mut Context, preferred: Option<NodeId>, is_report_due: bool) {
         if self.is_deleted {
             return;
@@ -413,7 +379,7 @@ impl Attachment {
             && context.get_elapsed(self.path_at) < context.settings.failure_timeout;
         if !has_status && !may_wait {
             context.routes.add_hint(&VolumeLocation::from(&*self.config), context.now);
-            // The volume may have moved off every member that this attachment knows.
+            // The volume may have moved off every member that this session knows.
             let listed = context.directory.get_catalog().volumes.get(&self.config.name);
             if let Some(hint) = listed.filter(|hint| hint.volume == self.config.volume) {
                 context.routes.add_hint(hint, context.now);
@@ -427,10 +393,9 @@ impl Attachment {
             self.replace_impaired_controller(context);
         }
         self.needs_retransmit |= has_status;
-        let view =
-            RoleView { attachment: self.id, config: &self.config, status: self.writer_status };
-        self.connections.expire_departures(context.now, &view, has_status);
-        self.connections.mark_lasting_clients(context);
+        let view = RoleView { session: self.id, config: &self.config };
+        self.connections.departures.remove_expired(context.now, view, has_status);
+        self.connections.is_changed |= context.is_stopping;
         self.flush(context, preferred);
         let Some(report) = self.last_report.clone() else { return };
         let is_urgent = report.has_requests() || self.status_at.is_none();

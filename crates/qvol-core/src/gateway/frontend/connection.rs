@@ -1,0 +1,120 @@
+//! One connection's state: its handshake, its number, and what the committed config lets it do.
+
+use std::time::Duration;
+
+use super::queue::RequestQueue;
+use crate::{
+    Access, CloseKind, ConnectionId, ConnectionNumber, Departure, Event, NumberedConnection,
+    context::Context,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Phase {
+    Opening {
+        since: Duration,
+        step: HandshakeStep,
+    },
+    Open(Access),
+    /// A Unix socket whose number is superseded. Its writes wait, and it may read.
+    Renumbering(RenumberingStep),
+    /// [`Event::Close`] was emitted.
+    Closing,
+    /// The volume was deleted, so every request fails.
+    Deleted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum HandshakeStep {
+    /// Waits for the writes of closed connections. They would supersede a number issued before them.
+    Draining,
+    Numbering {
+        token: u64,
+    },
+    /// Waits for a status, because only a controller knows the volume's size.
+    Numbered,
+    /// A guest waits for the config to record its connection.
+    Admitting {
+        is_reconnection: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum RenumberingStep {
+    Numbering {
+        token: u64,
+    },
+    /// [`Event::CheckSocket`] was emitted. The number counts only if the peer is open after its issue.
+    Checking(ConnectionNumber),
+}
+
+#[derive(Clone, Debug, Hash)]
+pub(super) struct Connection {
+    /// Its `number` is the default until the first is issued.
+    pub identity: NumberedConnection,
+    pub phase: Phase,
+    /// The connections of one client share a flow, by which reads are scheduled.
+    pub flow: u64,
+    pub has_sent_write: bool,
+    pub has_held_role: bool,
+    /// The peer has closed its socket, and writes before its NBD_CMD_DISC remain.
+    pub is_draining: bool,
+}
+
+impl Connection {
+    pub fn new(identity: NumberedConnection, flow: u64, now: Duration) -> Self {
+        Self {
+            identity,
+            phase: Phase::Opening { since: now, step: HandshakeStep::Draining },
+            flow,
+            has_sent_write: false,
+            has_held_role: false,
+            is_draining: false,
+        }
+    }
+
+    pub fn is_opening(&self) -> bool {
+        matches!(self.phase, Phase::Opening { .. })
+    }
+
+    pub fn may_write(&self) -> bool {
+        matches!(self.phase, Phase::Open(Access::Write))
+    }
+
+    /// Returns the token under which the connection waits for a number.
+    pub fn get_number_token(&self) -> Option<u64> {
+        match self.phase {
+            Phase::Opening { step: HandshakeStep::Numbering { token }, .. }
+            | Phase::Renumbering(RenumberingStep::Numbering { token }) => Some(token),
+            _ => None,
+        }
+    }
+
+    /// Whether the connection keeps its plain tool's role. Over TCP, one that has never written may
+    /// belong to another process at that address.
+    pub fn is_in_use(&self) -> bool {
+        !self.is_opening() && (self.has_sent_write || !self.identity.client.is_remote())
+    }
+
+    /// Closes the connection without a reply, so that a client that is still there reconnects.
+    pub fn close(&mut self, context: &mut Context, queue: &mut RequestQueue, id: ConnectionId) {
+        self.phase = Phase::Closing;
+        queue.remove_connection(id);
+        context.events.push_back(Event::Close { connection: id });
+    }
+
+    /// Returns the departure that a close of this `kind` proves.
+    pub fn into_departure(self, kind: CloseKind) -> Option<Departure> {
+        let NumberedConnection { client, number, .. } = self.identity;
+        let is_disconnect = kind == CloseKind::Disconnected;
+        let has_ended = match self.phase {
+            // A guest that has never opened the volume has nothing of it in memory.
+            Phase::Opening { step, .. } => {
+                step == HandshakeStep::Admitting { is_reconnection: false }
+            }
+            _ if client.is_plain() => kind != CloseKind::Lost || self.phase == Phase::Closing,
+            _ => is_disconnect,
+        };
+        let is_writer_disconnect = is_disconnect && self.has_held_role;
+        has_ended.then_some(Departure { client, connection: number, is_writer_disconnect })
+    }
+}

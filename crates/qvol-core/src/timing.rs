@@ -23,9 +23,18 @@ pub(crate) const IDLE_LEASE_INTERVAL: Duration = LEASE_INTERVAL.saturating_mul(I
 /// After a power loss, every new connection competes with the first writes of the whole fleet. So for
 /// this long after its start, a node keeps the controllers that it gained by failover.
 pub(crate) const STARTUP_GRACE: Duration = Duration::from_secs(10);
-/// A reader that stays for less than this, such as `nbdinfo`, does not move the controller. Without
-/// an ID, it is not recorded in the config either.
+/// A reader that stays for less than this, such as `nbdinfo`, does not move the controller.
 pub(crate) const READER_SETTLE_TIME: Duration = from_millis(500);
+/// A controller forgets a session that has been silent for this long. The config's records stay.
+pub(crate) const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A client is refused because of the holder only if that is still there after this long. Its
+/// frontend may not have seen its close yet.
+pub(crate) const REFUSAL_DELAY: Duration = LEASE_INTERVAL;
+/// The longest intervals between the checks of clients without a connection. A fence delays nobody.
+pub(crate) const CLIENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+/// A declared successor that has not connected within this time is dropped.
+pub(crate) const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);
 /// Links are reliable while they last, so a retransmission of bulk data is rarely useful sooner.
 pub(crate) const RETRANSMIT_INTERVAL: Duration = from_millis(500);
 

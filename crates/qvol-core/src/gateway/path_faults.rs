@@ -32,7 +32,7 @@ impl Gateway {
             let config = controller.get_config();
             // The members may be cut off, so the writer's node finds the successor. A writer on this
             // host has the same paths, wherever the controller is.
-            let node = config.writer.as_ref().map_or(context.id, |it| it.attachment.frontend);
+            let node = config.writer.get_holder_session().map_or(context.id, |it| it.frontend);
             if node != context.id && !context.has_paths_to_quorum(config) {
                 context.send(node, Message::TakeOver(config.clone()));
             }

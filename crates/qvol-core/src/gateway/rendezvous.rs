@@ -1,7 +1,7 @@
 //! The hosts through which a controller reaches a standalone frontend that has no session with it.
 //!
 //! No host can dial a frontend, and a restarted one does not know its former volumes. Yet their
-//! controllers have to ask it about its idle guests within `writer_timeout`. So both sides derive the
+//! controllers have to ask it whether its recorded clients have ended. So both sides derive the
 //! same few hosts from the frontend's id, and the frontend stays connected to those.
 
 use std::ops::RangeInclusive;

@@ -1,6 +1,6 @@
 //! A volume's membership and epoch history, as its replicas hold them.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::{
     BLOCK_SIZE, ConfigVersion, Epoch, EpochArchive, EpochHistory, LogIndex, NodeId, ReplicaId,
@@ -70,6 +70,7 @@ pub struct ConfigEvent {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct VolumeConfig {
     pub volume: VolumeId,
     #[serde(rename = "stamp")]
@@ -112,6 +113,24 @@ pub struct VolumeConfig {
     pub min_write_voter_count: u8,
     #[serde(default)]
     pub last_command: Option<crate::CommandRecord>,
+}
+
+impl Serialize for VolumeConfig {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+/// Converts the JSON of earlier releases, wherever it is stored.
+impl<'de> Deserialize<'de> for VolumeConfig {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let fields = serde_json::Map::deserialize(deserializer)?;
+        (super::writer::convert_stored_config(fields).and_then(Self::deserialize))
+            .map_err(D::Error::custom)
+    }
 }
 
 impl VolumeConfig {

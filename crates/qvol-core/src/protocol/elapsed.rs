@@ -10,8 +10,6 @@ use crate::Member;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ElapsedTimes {
     pub absences: Vec<MemberAbsence>,
-    /// The writer's grant, and for how long a serving controller has not seen it connected.
-    pub writer_silence: Option<(u64, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

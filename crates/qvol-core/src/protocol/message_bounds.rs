@@ -1,8 +1,9 @@
 //! Checks the counters in a peer's message once, so that no role's arithmetic on them overflows.
 
 use crate::{
-    ClientId, ControllerMessage, Credit, FrontendMessage, HostCall, MAX_CLIENT_COUNT, MAX_COUNTER,
-    Message, NameAnswer, ProcessHint, ReplicaReply, ReplicaRequest, SessionReport, VolumeConfig,
+    ClientId, ClientName, ControllerMessage, Credit, FrontendMessage, GuestName, HostCall,
+    MAX_CLIENT_COUNT, MAX_COUNTER, Message, NameAnswer, ReplicaReply, ReplicaRequest,
+    SessionReport, VolumeConfig,
 };
 
 impl Message {
@@ -16,9 +17,11 @@ impl Message {
             Self::ToFrontend(_, ControllerMessage::Status(status)) => {
                 get_max_config_counter(&status.config)
             }
-            Self::ToController(_, FrontendMessage::Report(report)) => return is_bounded(report),
-            Self::ToController(_, FrontendMessage::AbsentClients(absent)) => {
-                return absent.states.len() <= MAX_CLIENT_COUNT;
+            Self::ToController(_, FrontendMessage::Report { report, .. }) => {
+                return is_bounded(report);
+            }
+            Self::ToController(_, FrontendMessage::ClientStates(answer)) => {
+                return answer.states.len() <= MAX_CLIENT_COUNT;
             }
             Self::WitnessReport(report) => {
                 report.positions.iter().map(|position| position.boot_number).fold(0, u64::max)
@@ -42,32 +45,37 @@ impl Message {
 fn is_bounded(report: &SessionReport) -> bool {
     const MAX_TEXT_BYTES: usize = 128;
     let is_short = |client: &ClientId| {
-        let boot_id = match client {
-            ClientId::Labeled { boot_id, last_process: ProcessHint(Some(process)), .. }
-                if process.boot_id != *boot_id =>
-            {
-                return false;
-            }
-            ClientId::Process { boot_id, .. } | ClientId::Labeled { boot_id, .. } => boot_id,
-            ClientId::Local { process, .. } => &process.boot_id,
-            ClientId::Remote { .. } => "",
+        let id = match &client.name {
+            ClientName::Plain => "",
+            ClientName::Proxied(id) | ClientName::Guest(GuestName { id, .. }) => id,
         };
-        boot_id.len().max(client.get_label().map_or(0, str::len)) <= MAX_TEXT_BYTES
+        id.len().max(client.get_boot_id().map_or(0, str::len)) <= MAX_TEXT_BYTES
     };
-    let SessionReport { clients, unnumbered_connections, departures, claims, .. } = report;
-    let lengths = [clients.len(), unnumbered_connections.len(), departures.len(), claims.len()];
+    let SessionReport { clients, unnumbered_connections, admissions, claims, departures, .. } =
+        report;
+    let lengths = [
+        clients.len(),
+        unnumbered_connections.len(),
+        admissions.len(),
+        claims.len(),
+        departures.len(),
+    ];
     lengths.iter().all(|length| *length <= MAX_CLIENT_COUNT)
         && clients.iter().all(|connected| is_short(&connected.client))
-        && claims.iter().all(|claim| is_short(&claim.client))
-        && report.missed_writers.iter().all(|missed| {
-            missed.clients.len() <= MAX_CLIENT_COUNT && missed.clients.iter().all(is_short)
+        && admissions.iter().chain(claims).all(|connection| {
+            is_short(&connection.client)
+                && connection.tag.as_ref().is_none_or(|tag| tag.len() <= MAX_TEXT_BYTES)
         })
 }
 
 fn get_max_config_counter(config: &VolumeConfig) -> u64 {
     let history = config.epoch_history.0.iter().map(|(epoch, index)| epoch.number.max(*index));
-    let counters =
-        [config.version.epoch.number, config.version.generation, config.writer_generation];
+    let counters = [
+        config.version.epoch.number,
+        config.version.generation,
+        config.writer.generation,
+        config.writer.last_suffix,
+    ];
     let retained = config.retained.iter().map(|retained| retained.commit_index);
     let archived = config.epoch_archives.iter().map(|archive| archive.get_last_index());
     history.chain(counters).chain(retained).chain(archived).fold(0, u64::max)

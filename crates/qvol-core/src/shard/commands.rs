@@ -116,7 +116,7 @@ fn count_refusal(
     }
 }
 
-/// `old` is the newest config of the old volume, whose fences the source may have missed.
+/// `old` is the newest config of the old volume.
 fn recover_replica(
     context: &mut Context,
     disk: &mut Disk<impl Storage>,
@@ -135,7 +135,6 @@ fn recover_replica(
     config.limits = old.limits;
     config.min_write_voter_count = if hints.allows_single_copy { 1 } else { 2 };
     config.former_members = old.get_members().filter(|member| member.replica != id).collect();
-    config.inherit_fences(old);
     config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));
     let history = &disk.record.history;
     let mut record = ReplicaRecord::new(new_volume, history, Some(Arc::new(config)));

@@ -1,13 +1,9 @@
 //! Runs a [`Command`] as one config change. Only a committed later config decides its outcome.
 
-use super::{
-    replication::Replication,
-    sessions::Sessions,
-    writer_role::{RoleChange, Successor, WriterRole},
-};
+use super::{replication::Replication, sessions::Sessions, writer_role::WriterRole};
 use crate::{
-    CallError, ClientId, Command, CommandAction, CommandOutcome, DeleteCondition, NodeId, Reader,
-    VolumeConfig, context::Context,
+    CallError, ClientRecord, Command, CommandAction, CommandOutcome, DeleteCondition, Refusal,
+    VolumeConfig, WriterState, context::Context,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -75,53 +71,53 @@ fn apply_action(
     action: &CommandAction,
     draft: &mut VolumeConfig,
 ) -> Result<Option<String>, String> {
-    let config = replication.get_config();
-    match action {
+    let describe = |refusal: Refusal| {
+        refusal.describe(&draft.name, |node| context.directory.get_host_name(node))
+    };
+    let mut change = role.start_change(&draft.writer);
+    let description = match action {
         CommandAction::Delete(condition) => {
-            draft.is_deleted = may_delete(context, replication, sessions, *condition)?;
+            if !may_delete(context, replication, sessions, *condition)? {
+                return Ok(None);
+            }
             // So that an idle writer gets an error when it reconnects.
-            draft.fence_writer();
-            Ok(draft.is_deleted.then(|| "deleted".to_owned()))
+            change.fence_writers();
+            draft.is_deleted = true;
+            "deleted".to_owned()
         }
         CommandAction::FenceWriter => {
-            draft.fence_writer();
-            Ok(Some("fenced the writer for a forced delete".to_owned()))
+            change.fence_writers();
+            "fenced the writer for a forced delete".to_owned()
         }
-        CommandAction::Handover { to, client } => {
-            let change = plan_handover(context, config, role, sessions, *to, client.as_ref())?;
-            Ok(change.and_then(|change| change.apply_to(draft)))
+        CommandAction::Handover { guest_id } => {
+            crate::validate_name(guest_id)?;
+            if draft.writer.guest_id.as_ref() == Some(guest_id) {
+                return Err(format!("{guest_id} is the current guest ID, and would revoke nobody"));
+            }
+            change.hand_over(guest_id.clone()).map_err(describe)?;
+            format!("handed over to the guest ID {guest_id}")
+        }
+        CommandAction::Migrate { source } => {
+            let destination = change.declare_successor(source).map_err(describe)?;
+            format!("declared a migration from {source} to {destination}")
+        }
+        CommandAction::CancelMigration => {
+            format!("cancelled the migration to {}", change.cancel_migration().map_err(describe)?)
         }
         CommandAction::Unfence(clients) => {
-            Ok(role.plan_unfence(context, config, sessions, clients)?.apply_to(draft))
+            change.unfence_clients(clients).map_err(describe)?;
+            format!("unfenced clients: {}", clients.len())
         }
         CommandAction::SetLimits(change) => {
-            draft.limits = change.apply_to(config.limits)?;
-            Ok(Some(format!("set the limits: {}", draft.limits)))
+            draft.limits = change.apply_to(draft.limits)?;
+            return Ok(Some(format!("set the limits: {}", draft.limits)));
         }
-        CommandAction::Cancel => Ok(None),
+        CommandAction::Cancel => return Ok(None),
+    };
+    if let Some(writer) = role.finish_change(&draft.writer, change) {
+        draft.writer = writer;
     }
-}
-
-/// The caller must propose the result at once. `None` means that it is too early to tell.
-fn plan_handover(
-    context: &Context,
-    config: &VolumeConfig,
-    role: &mut WriterRole,
-    sessions: &Sessions,
-    to: Option<NodeId>,
-    client: Option<&ClientId>,
-) -> Result<Option<RoleChange>, String> {
-    match Successor::resolve(context, config, sessions.list_reports(), to, client) {
-        Err(_) if sessions.is_new(context) => Ok(None),
-        Ok(Successor::Frontend(to))
-            if sessions.is_new(context)
-                && !config.fenced_clients.is_empty()
-                && !sessions.list_frontends().contains(&to) =>
-        {
-            Ok(None)
-        }
-        successor => role.plan_handover(context, config, sessions, successor?).map(Some),
-    }
+    Ok(Some(description))
 }
 
 /// Returns false while it is too early to tell.
@@ -141,22 +137,23 @@ fn may_delete(
     if let Some(frontend) = sessions.list_frontends().first().filter(|_| !is_forced) {
         return Err(format!("it is attached on {}", context.directory.get_host_name(*frontend)));
     }
-    if config.has_writer() {
-        let clients = Vec::from_iter(config.list_writing_clients().iter().map(ClientId::to_string));
+    let WriterState { holders, readers, .. } = &config.writer;
+    if !holders.is_empty() {
+        let clients = Vec::from_iter(holders.iter().map(|holder| holder.client.to_string()));
         return Err(format!(
             "its writer has not disconnected, and may return ({})",
             clients.join(", ")
         ));
     }
-    let absent = config.readers.iter().find(|reader| !sessions.contains(reader.attachment));
-    if let Some(Reader { client, attachment, .. }) = absent.filter(|_| !is_forced) {
-        let frontend = context.directory.get_host_name(attachment.frontend);
+    let absent = readers.iter().find(|reader| !sessions.is_live(context.now, reader.session));
+    if let Some(ClientRecord { client, session, .. }) =
+        absent.filter(|_| !is_forced && !sessions.is_new(context))
+    {
+        let frontend = context.directory.get_host_name(session.frontend);
         return Err(format!(
             "a reader on {frontend} has not disconnected, and may return ({client})"
         ));
     }
     // The next report of its frontend shows whether a recorded reader is still there.
-    let is_early =
-        !config.readers.is_empty() || (sessions.has_predecessor() && sessions.is_new(context));
-    Ok(is_forced || !is_early)
+    Ok(is_forced || readers.is_empty())
 }

@@ -105,6 +105,7 @@ impl Health {
             members,
             frontends: sessions.list_frontends(),
             connected_clients: sessions.list_connected_clients(),
+            untagged_writer: None,
             failed_read_count,
             usage: None,
             config,

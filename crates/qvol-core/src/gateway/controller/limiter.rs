@@ -88,10 +88,10 @@ pub(super) struct Limiter {
     /// For requests and for bytes.
     buckets: [TokenBucket; 2],
     refilled_at: Duration,
-    /// Each attachment's reads, and its writes (`None`), get equal shares, so that none waits for the
+    /// Each session's reads, and its writes (`None`), get equal shares, so that none waits for the
     /// backlog of another. Its reading clients divide their share equally.
     queue: Scheduler<(SessionId, Option<u64>), ReceivedRequest>,
-    /// The highest factor in the costs of each attachment's queued reads, if it is above 2.
+    /// The highest factor in the costs of each session's queued reads, if it is above 2.
     max_reader_counts: BTreeMap<SessionId, u64>,
     /// When the frontend last sent or checked each queued request, and the highest
     /// `writer_generation` under which it sent it.
@@ -104,8 +104,8 @@ impl Limiter {
         !self.queue.is_empty()
     }
 
-    pub fn has_writes(&self, attachment: SessionId) -> bool {
-        self.queue.get_backlog((attachment, None)).item_count > 0
+    pub fn has_writes(&self, session: SessionId) -> bool {
+        self.queue.get_backlog((session, None)).item_count > 0
     }
 
     /// Returns how long the queue has held a request since the last call.
@@ -164,22 +164,19 @@ impl Limiter {
         self.queue.push(flow, Weight::default(), cost, request);
     }
 
-    fn list_readers(
-        &self,
-        attachment: SessionId,
-    ) -> impl Iterator<Item = (SessionId, Option<u64>)> {
-        self.queue.list_backlogged((attachment, Some(0))..=(attachment, Some(u64::MAX)))
+    fn list_readers(&self, session: SessionId) -> impl Iterator<Item = (SessionId, Option<u64>)> {
+        self.queue.list_backlogged((session, Some(0))..=(session, Some(u64::MAX)))
     }
 
     /// Gives queued reads the share of the readers that have left, once those are more than half.
     fn reduce_read_costs(&mut self) {
         let mut max_counts = std::mem::take(&mut self.max_reader_counts);
-        max_counts.retain(|attachment, max_count| {
-            let reader_count = self.list_readers(*attachment).count() as u64;
+        max_counts.retain(|session, max_count| {
+            let reader_count = self.list_readers(*session).count() as u64;
             if 2 * reader_count < *max_count {
                 *max_count = reader_count;
                 self.queue.reduce_costs(|flow, request| match flow {
-                    (owner, Some(_)) if owner == *attachment => {
+                    (owner, Some(_)) if owner == *session => {
                         request.compute_queue_cost(&self.buckets) * reader_count
                     }
                     _ => u64::MAX,
@@ -212,7 +209,7 @@ impl Limiter {
         Some(request)
     }
 
-    /// Returns whether the request with this attachment and number is queued.
+    /// Returns whether the request with this session and number is queued.
     pub fn record_check(&mut self, now: Duration, key: (SessionId, u64)) -> bool {
         self.heard_at.get_mut(&key).map(|(heard_at, _)| *heard_at = now).is_some()
     }

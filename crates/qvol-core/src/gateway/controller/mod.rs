@@ -34,7 +34,7 @@ use self::{
     reads::{ClientRead, HeldReply, Reads},
     replication::{Follower, Replication},
     sessions::Sessions,
-    writer_role::{RoleChange, WriterRole, plan_missed_fences, plan_records},
+    writer_role::WriterRole,
     writes::Writes,
 };
 use crate::{
@@ -66,14 +66,8 @@ pub(crate) struct Controller {
 impl Controller {
     pub fn new(context: &mut Context, takeover: Takeover) -> Self {
         let Takeover { config, previous_epoch, commit_index, recovered, elapsed_times } = takeover;
-        let (epoch, membership) = (config.version.epoch, Membership::new(context, &elapsed_times));
-        let mut role = WriterRole::new(epoch, context.now);
-        if let Some(((grant, silence), writer)) =
-            elapsed_times.writer_silence.zip(config.writer.as_ref())
-            && grant == writer.grant
-        {
-            role.presence.inherit_silence(context, silence);
-        }
+        let membership = Membership::new(context, &elapsed_times);
+        let role = WriterRole::new(&config);
         let mut replication = Replication::new(context, config, commit_index, recovered);
         replication.set_elapsed_times(elapsed_times);
         Self {
@@ -121,7 +115,12 @@ impl Controller {
             absences,
             failed_count,
         )?;
-        Some(VolumeStatus { usage: self.meter.build_usage(context.now), ..status })
+        let usage = self.meter.build_usage(context.now);
+        Some(VolumeStatus {
+            usage,
+            untagged_writer: self.role.find_untagged_writer(context),
+            ..status
+        })
     }
 
     pub fn is_serving(&self) -> bool {
@@ -140,8 +139,8 @@ impl Controller {
             || self
                 .get_config()
                 .writer
-                .as_ref()
-                .is_some_and(|it| self.limiter.has_writes(it.attachment))
+                .get_grant()
+                .is_some_and(|(id, _)| self.limiter.has_writes(id))
     }
 
     fn is_busy(&self) -> bool {
@@ -295,18 +294,17 @@ impl Controller {
         address: SessionAddress,
         message: FrontendMessage,
     ) {
-        let (group, attachment) = (self.replication.get_group(), address.session);
+        let (group, session) = (self.replication.get_group(), address.session);
         match message {
-            FrontendMessage::AbsentClients(_)
-                if self.sessions.is_outdated_relay(context.now, attachment.frontend, from) => {}
-            FrontendMessage::AbsentClients(absent) => {
-                let config = group.get_config();
-                let change =
-                    self.role.plan_absences(context, config, attachment, &self.sessions, &absent);
-                self.propose_role_change(context, change.filter(|_| self.may_change_role()));
+            FrontendMessage::ClientStates(answer) => {
+                let writer = &group.get_config().writer;
+                self.role.record_answer(context, writer, &self.sessions, session.frontend, &answer);
+                self.advance_role(context);
             }
-            _ if !self.sessions.record_message(attachment, from, context.now) => {}
-            FrontendMessage::Report(report) => self.handle_report(context, address, &report),
+            _ if !self.sessions.record_message(session, from, context.now) => {}
+            FrontendMessage::Report { sequence, report } => {
+                self.handle_report(context, address, sequence, &report)
+            }
             FrontendMessage::Read { number, share, .. }
             | FrontendMessage::Write { number, share, .. } => {
                 let receipt = Receipt { share, received_at: context.now };
@@ -318,21 +316,21 @@ impl Controller {
                 }
             }
             FrontendMessage::Check { number, is_orphaned } => {
-                if is_orphaned && self.writes.is_pending(group, attachment, number) {
+                if is_orphaned && self.writes.is_pending(group, session, number) {
                     self.writes.cancel_patch(&mut self.reads, number);
                 }
-                let key = (attachment, number);
+                let key = (session, number);
                 if is_orphaned && let Some(request) = self.limiter.take_request(context.now, key) {
                     self.start_request(context, request, true);
-                } else if is_orphaned && self.writes.is_pending(group, attachment, number) {
+                } else if is_orphaned && self.writes.is_pending(group, session, number) {
                     self.writes.cancel_write(number);
                     self.send_write_replies(context);
                 } else if !self.limiter.record_check(context.now, key)
-                    && !self.writes.is_pending(group, attachment, number)
-                    && !self.reads.is_pending(attachment, number)
+                    && !self.writes.is_pending(group, session, number)
+                    && !self.reads.is_pending(session, number)
                 {
                     let message = ControllerMessage::NotPending { number };
-                    self.sessions.send_message(context, group, attachment, message);
+                    self.sessions.send_message(context, group, session, message);
                 }
             }
         }
@@ -359,10 +357,11 @@ impl Controller {
         is_cancelled: bool,
     ) {
         let ReceivedRequest { address, number, receipt, message } = request;
-        let (group, attachment) = (self.replication.get_group(), address.session);
+        let (group, session) = (self.replication.get_group(), address.session);
         match message {
             FrontendMessage::Write { watermark, write, .. } => {
                 if self.writes.accept_write(context, group, address, number, watermark, receipt) {
+                    self.role.numbering.record_write();
                     match is_cancelled {
                         true => self.writes.finish_write(number, Err(IoError::NotWriter)),
                         false => self.writes.queue_write(number, write),
@@ -374,17 +373,16 @@ impl Controller {
             // It may come from a client that is fenced, and the frontend does not know that yet.
             FrontendMessage::Read { .. }
                 if group.get_committed_config().is_some_and(|config| {
-                    address.writer_generation < config.writer_generation
-                        && config.has_fence_on(attachment)
+                    address.writer_generation < config.writer.fence_generation
                 }) =>
             {
                 context.counters.stale_requests_rejected += 1;
             }
             FrontendMessage::Read { is_retry: true, .. }
-                if self.reads.is_pending(attachment, number) => {}
+                if self.reads.is_pending(session, number) => {}
             FrontendMessage::Read { kind, offset, length, .. } => {
                 let bytes = offset..offset.saturating_add(length);
-                let read = ClientRead { attachment, number, kind, bytes, receipt };
+                let read = ClientRead { session, number, kind, bytes, receipt };
                 self.reads.start_client_read(
                     context,
                     &self.replication,
@@ -400,93 +398,46 @@ impl Controller {
         &mut self,
         context: &mut Context,
         address: SessionAddress,
+        sequence: u64,
         report: &Arc<SessionReport>,
     ) {
-        let (config, attachment) = (self.replication.get_config(), address.session);
-        if self.sessions.record_report(attachment, report) {
-            self.role.expedite_checks(context.now);
-        }
-        let mut inheritance = plan_missed_fences(config, attachment, report)
-            .or_else(|| self.role.plan_inheritance(context, config, &self.sessions, &[]));
-        self.role.arrivals.record_report(context, config, &self.sessions, report);
-        let is_awaiting_answer = self.role.arrivals.must_wait(context, report);
-        if inheritance.is_none() && !is_awaiting_answer {
-            let last_number = self.role.numbering.get_last_number();
-            inheritance =
-                self.role.arrivals.plan_target_records(config, attachment, report, last_number);
-        }
-        let must_wait = inheritance.is_some() || is_awaiting_answer;
-        for token in report.unnumbered_connections.iter().filter(|_| !must_wait) {
+        let session = address.session;
+        let Some(previous) = self.sessions.record_report(session, sequence, report) else { return };
+        self.role.record_report(address, &previous, report);
+        for token in &report.unnumbered_connections {
             let request_round = || self.confirmations.request_round();
-            self.role.numbering.add_handshake(attachment, *token, request_round);
+            self.role.numbering.add_handshake(session, *token, request_round);
         }
-        if self.is_writing() {
-            self.role.presence.record_write(context.now);
-        }
-        let is_current = address.writer_generation == config.writer_generation;
-        if let Some(writer) = &config.writer {
-            let presence = &mut self.role.presence;
-            presence.record_report(context.now, writer, attachment, report);
-            if is_current && writer.attachment.frontend == attachment.frontend {
-                presence.record_writing_connection(context, report.has_writing_connection);
-            }
-        }
-        if self.is_writer_restarted(attachment) {
+        if self.is_writer_restarted(session) {
             self.writes.drop_unstarted_writes(&mut self.reads);
         }
-        if inheritance.is_some() && self.may_change_role() {
-            self.propose_role_change(context, inheritance);
-        } else if is_current && self.may_change_role() {
-            let has_session = |attachment| self.sessions.contains(attachment);
-            let change =
-                (self.role.plan_requests(context, config, attachment, report, &self.sessions))
-                    .or_else(|| plan_records(config, attachment, report, has_session));
-            self.propose_role_change(context, change);
-        }
-        self.check_clients(context);
-        self.send_status(context, attachment);
+        self.advance_role(context);
+        self.send_status(context, session);
     }
 
-    /// Whether `attachment` belongs to another start of the writer's frontend.
-    fn is_writer_restarted(&self, attachment: SessionId) -> bool {
-        self.get_config().writer.as_ref().is_some_and(|writer| {
-            writer.attachment.frontend == attachment.frontend
-                && writer.attachment.incarnation != attachment.incarnation
+    /// Whether `session` belongs to another start of the writer's frontend.
+    fn is_writer_restarted(&self, session: SessionId) -> bool {
+        self.get_config().writer.get_grant().is_some_and(|(writer, _)| {
+            writer.frontend == session.frontend && writer.incarnation != session.incarnation
         })
     }
 
-    fn may_change_role(&self) -> bool {
-        self.replication.get_group().is_settled() && !self.get_config().is_deleted
-    }
-
-    fn propose_role_change(&mut self, context: &mut Context, change: Option<RoleChange>) {
-        if let Some(mut change) = change {
-            self.role.record_proposal(context.now, self.replication.get_config(), &change);
-            let description = change.description.take();
-            self.replication
-                .propose_config(context, description, |config| _ = change.apply_to(config));
+    fn advance_role(&mut self, context: &mut Context) {
+        let group = self.replication.get_group();
+        if group.is_settled()
+            && !group.get_config().is_deleted
+            && let Some((writer, description)) =
+                self.role.plan_change(context, &self.replication, &self.sessions)
+        {
+            self.replication.propose_config(context, description, |config| config.writer = writer);
         }
     }
 
-    fn check_clients(&mut self, context: &mut Context) {
-        if self.may_change_role() {
-            let group = self.replication.get_group();
-            let checks = self
-                .role
-                .list_due_checks(context, group.get_config(), |id| self.sessions.contains(id));
-            self.sessions.send_client_checks(context, group, &checks);
-        }
-    }
-
-    fn send_status(&mut self, context: &mut Context, attachment: SessionId) {
+    fn send_status(&mut self, context: &mut Context, session: SessionId) {
         // Its handshakes must wait for the writes of its predecessor's connections.
-        if self.is_writer_restarted(attachment) && self.is_writing() {
-            return;
+        if !(self.is_writer_restarted(session) && self.is_writing()) {
+            self.sessions.send_status(context, &self.replication, session);
         }
-        // A successor would not know of the reservation.
-        let may_move = self.role.find_reservation(context.now).is_none();
-        let is_elsewhere = self.role.presence.is_connected_elsewhere(context, attachment.frontend);
-        self.sessions.send_status(context, &self.replication, attachment, may_move, is_elsewhere);
     }
 
     fn finish_patches(&mut self, context: &mut Context) {
@@ -497,15 +448,14 @@ impl Controller {
     /// Follows each call of [`Writes`], so that no reply is overtaken by a later message or config.
     fn send_write_replies(&mut self, context: &mut Context) {
         let group = self.replication.get_group();
-        let writer = group.get_committed_config().and_then(|config| config.writer.as_ref());
+        let grant = group.get_committed_config().and_then(|config| config.writer.get_grant());
         while let Some((number, result, receipt)) = self.writes.pop_reply() {
             if let Some(receipt) = receipt {
                 self.meter.record_reply(context.now, receipt, true, &result);
             }
-            self.role.presence.record_write(context.now);
-            if let Some(writer) = writer {
+            if let Some((session, _)) = grant {
                 let reply = ControllerMessage::Reply { number, result };
-                self.sessions.send_message(context, group, writer.attachment, reply);
+                self.sessions.send_message(context, group, session, reply);
             }
         }
     }
@@ -537,6 +487,9 @@ impl Controller {
         if self.replication.get_group().is_changing_members() || self.calls.get_count() > 0 {
             self.advance_changes(context);
         }
+        if self.role.has_pending_input() {
+            self.advance_role(context);
+        }
         if self.is_busy() {
             self.activity.record(&mut self.replication, context.now);
         }
@@ -566,7 +519,6 @@ impl Controller {
         }
         if !was_serving && self.is_serving() {
             context.counters.takeovers += 1;
-            self.role.presence.restart_timers(context.now);
             self.replication.send_leases(context);
             if let Some(location) = self.get_location(context) {
                 self.sessions.announce_location(context, self.replication.get_group(), &location);
@@ -584,8 +536,8 @@ impl Controller {
         }
         self.confirmations.remove_former_members(self.replication.get_group());
 
-        for attachment in Vec::from_iter(self.sessions.list_reports().map(|(id, _)| id)) {
-            self.send_status(context, attachment);
+        for session in Vec::from_iter(self.sessions.list_ids()) {
+            self.send_status(context, session);
         }
         if self.is_serving() && self.replication.get_group().is_changing_members() {
             self.replication.send_leases(context);
@@ -597,19 +549,13 @@ impl Controller {
         let Self { replication, confirmations, reads, sessions, role, meter, .. } = self;
         let group = replication.get_group();
 
-        for HeldReply { attachment, number, result, receipt, .. } in
-            reads.take_replies(confirmations)
+        for HeldReply { session, number, result, receipt, .. } in reads.take_replies(confirmations)
         {
             meter.record_reply(context.now, receipt, false, &result);
             let reply = ControllerMessage::Reply { number, result };
-            sessions.send_message(context, group, attachment, reply);
+            sessions.send_message(context, group, session, reply);
         }
-        while let Some((attachment, token, number)) =
-            role.numbering.pop_handshake(|round| confirmations.is_confirmed(round))
-        {
-            let message = ControllerMessage::Numbered { token, number };
-            sessions.send_message(context, group, attachment, message);
-        }
+        role.send_numbers(context, group, sessions, |round| confirmations.is_confirmed(round));
     }
 
     /// Advances the membership change and the calls.
@@ -630,20 +576,17 @@ impl Controller {
     pub fn tick(&mut self, context: &mut Context) {
         self.replication.tick(context);
         if self.health.update_state(context, &self.replication) == VolumeState::Unavailable {
-            self.role.presence.restart_timers(context.now);
+            self.role.restart_timers();
         }
         self.reads.remove_lost_requests(context);
         self.limiter.remove_unchecked(context.now);
         let throttled_time = self.limiter.take_throttled_time(context.now);
         self.meter.take_sample(context.now, throttled_time, self.sessions.has_open());
         self.sessions.remove_expired(context, self.replication.get_group());
-        self.check_clients(context);
         let absences = self.membership.track_absences(context, self.replication.get_group());
-        let writer = self.get_config().writer.as_ref();
-        let writer_silence =
-            writer.map(|it| (it.grant, self.role.presence.measure_silence(context)));
-        self.replication.set_elapsed_times(ElapsedTimes { absences, writer_silence });
+        self.replication.set_elapsed_times(ElapsedTimes { absences });
         self.advance_changes(context);
+        self.advance_role(context);
         if self.is_busy() {
             self.flush(context);
         }

@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::replication::{Follower, Group, Replication};
 use crate::{
-    ClientId, ConnectedClient, ControllerMessage, Epoch, Location, MachineId, Message, NodeId,
-    SessionAddress, SessionId, SessionReport, SessionStatus, WriterStatus,
+    ClientId, ClientRecord, ControllerMessage, Epoch, Location, Message, NodeId, SessionAddress,
+    SessionId, SessionReport, SessionStatus,
     context::Context,
     flow::Exchange,
     gateway::rendezvous::list_rendezvous_hosts,
-    timing::{CONNECTED_TIMEOUT, READER_SETTLE_TIME, STARTUP_GRACE},
+    timing::{CONNECTED_TIMEOUT, READER_SETTLE_TIME, SESSION_TIMEOUT, STARTUP_GRACE},
 };
 
 const MAX_SESSION_COUNT: usize = 4096;
@@ -31,13 +31,13 @@ fn has_paused_recently(context: &Context, group: &Group, node: NodeId) -> bool {
     delay > Some(min_delay + context.settings.failure_timeout / 8)
 }
 
-fn build_message(group: &Group, attachment: SessionId, message: ControllerMessage) -> Message {
+fn build_message(group: &Group, id: SessionId, message: ControllerMessage) -> Message {
     let config = group.get_config();
     let address = SessionAddress {
         volume: config.volume,
         epoch: config.version.epoch,
-        attachment,
-        writer_generation: config.writer_generation,
+        session: id,
+        writer_generation: config.writer.generation,
     };
     Message::ToFrontend(address, message)
 }
@@ -47,6 +47,8 @@ struct Session {
     /// The frontend itself, or the member that relays for it.
     next_hop: NodeId,
     report: Arc<SessionReport>,
+    /// That of `report`.
+    sequence: u64,
     opened_at: Duration,
     heard_at: Duration,
 }
@@ -77,18 +79,15 @@ impl Sessions {
         context.get_elapsed(self.started_at) < context.settings.failure_timeout
     }
 
-    pub fn has_predecessor(&self) -> bool {
-        self.predecessor.is_some()
-    }
-
     /// Returns false if there is no room for the session.
-    pub fn record_message(&mut self, attachment: SessionId, from: NodeId, now: Duration) -> bool {
-        if self.sessions.len() >= MAX_SESSION_COUNT && !self.contains(attachment) {
+    pub fn record_message(&mut self, id: SessionId, from: NodeId, now: Duration) -> bool {
+        if self.sessions.len() >= MAX_SESSION_COUNT && !self.contains(id) {
             return false;
         }
-        let session = self.sessions.entry(attachment).or_insert_with(|| Session {
+        let session = self.sessions.entry(id).or_insert_with(|| Session {
             next_hop: from,
             report: Arc::default(),
+            sequence: 0,
             opened_at: now,
             heard_at: now,
         });
@@ -96,30 +95,44 @@ impl Sessions {
         true
     }
 
-    /// Returns whether the clients or the claims have changed.
-    pub fn record_report(&mut self, attachment: SessionId, report: &Arc<SessionReport>) -> bool {
-        self.sessions.get_mut(&attachment).is_some_and(|session| {
-            let old = std::mem::replace(&mut session.report, report.clone());
-            old.clients != report.clients || old.claims != report.claims
-        })
+    /// Returns the previous report, or `None` if that is the newer one.
+    pub fn record_report(
+        &mut self,
+        id: SessionId,
+        sequence: u64,
+        report: &Arc<SessionReport>,
+    ) -> Option<Arc<SessionReport>> {
+        let session = self.sessions.get_mut(&id).filter(|it| it.sequence <= sequence)?;
+        session.sequence = sequence;
+        Some(std::mem::replace(&mut session.report, report.clone()))
     }
 
-    pub fn contains(&self, attachment: SessionId) -> bool {
-        self.sessions.contains_key(&attachment)
+    pub fn contains(&self, id: SessionId) -> bool {
+        self.sessions.contains_key(&id)
     }
 
-    pub fn get_age(&self, context: &Context, attachment: SessionId) -> Duration {
-        self.sessions
-            .get(&attachment)
-            .map_or(Duration::ZERO, |it| context.get_elapsed(it.opened_at))
+    pub fn get_report(&self, id: SessionId) -> Option<&SessionReport> {
+        self.sessions.get(&id).map(|session| &*session.report)
     }
 
-    pub fn has_claim(&self, attachment: SessionId) -> bool {
-        self.sessions.get(&attachment).is_some_and(|session| !session.report.claims.is_empty())
+    /// Whether the session has missed at most one report at `time`.
+    pub fn is_live(&self, time: Duration, id: SessionId) -> bool {
+        self.sessions.get(&id).is_some_and(|it| time < it.heard_at + CONNECTED_TIMEOUT)
+    }
+
+    /// Returns the client of `record`, if its session is live and reports it.
+    pub fn find_live_client(
+        &self,
+        now: Duration,
+        record: &ClientRecord,
+    ) -> Option<&crate::ConnectedClient> {
+        let report =
+            self.get_report(record.session).filter(|_| self.is_live(now, record.session))?;
+        report.clients.iter().find(|connected| connected.client.may_be(&record.client))
     }
 
     pub fn has_remote(&self, context: &Context) -> bool {
-        self.list_open().any(|attachment| attachment.frontend != context.id)
+        self.list_open().any(|id| id.frontend != context.id)
     }
 
     pub fn has_open(&self) -> bool {
@@ -130,49 +143,18 @@ impl Sessions {
         self.sessions.iter().filter(|(_, session)| session.is_open()).map(|(id, _)| *id)
     }
 
-    pub fn list_reports(&self) -> impl Iterator<Item = (SessionId, &SessionReport)> + Clone {
-        self.sessions.iter().map(|(attachment, session)| (*attachment, &*session.report))
-    }
-
-    /// Returns the clients that are not silent, of the frontends that have missed at most one report.
-    pub fn list_live_clients(
-        &self,
-        now: Duration,
-    ) -> impl Iterator<Item = (SessionId, MachineId, &ConnectedClient)> {
-        let live =
-            self.sessions.iter().filter(move |(_, it)| now < it.heard_at + CONNECTED_TIMEOUT);
-        live.flat_map(|(attachment, Session { report, .. })| {
-            let clients = report.clients.iter().filter(|connected| !connected.is_silent);
-            clients.map(|connected| (*attachment, report.machine, connected))
-        })
-    }
-
-    pub fn has_live_client(&self, now: Duration, client: &ClientId) -> bool {
-        self.list_live_clients(now).any(|(.., it)| it.client.may_be(client))
-    }
-
-    /// Returns the next hop of each session of `frontend` that has missed at most one report.
-    fn list_next_hops(&self, now: Duration, frontend: NodeId) -> impl Iterator<Item = NodeId> {
-        let live = self.sessions.iter().filter(move |(attachment, session)| {
-            attachment.frontend == frontend && now < session.heard_at + CONNECTED_TIMEOUT
-        });
-        live.map(|(_, session)| session.next_hop)
-    }
-
-    /// Whether `from` relays for a `frontend` whose reports take another path, and so may have overtaken it.
-    pub fn is_outdated_relay(&self, now: Duration, frontend: NodeId, from: NodeId) -> bool {
-        let next_hops = Vec::from_iter(self.list_next_hops(now, frontend));
-        from != frontend && !next_hops.is_empty() && !next_hops.contains(&from)
+    pub fn list_ids(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.keys().copied()
     }
 
     pub fn list_frontends(&self) -> Vec<NodeId> {
-        let mut frontends = Vec::from_iter(self.list_open().map(|attachment| attachment.frontend));
+        let mut frontends = Vec::from_iter(self.list_open().map(|id| id.frontend));
         frontends.dedup();
         frontends
     }
 
     pub fn list_connected_clients(&self) -> Vec<ClientId> {
-        let clients = self.list_reports().flat_map(|(_, report)| &report.clients);
+        let clients = self.sessions.values().flat_map(|session| &session.report.clients);
         clients.map(|connected| connected.client.clone()).collect()
     }
 
@@ -180,54 +162,43 @@ impl Sessions {
         &self,
         context: &mut Context,
         group: &Group,
-        attachment: SessionId,
+        id: SessionId,
         message: ControllerMessage,
     ) {
-        let next_hop =
-            self.sessions.get(&attachment).map_or(attachment.frontend, |session| session.next_hop);
-        context.send(next_hop, build_message(group, attachment, message));
+        let next_hop = self.sessions.get(&id).map_or(id.frontend, |session| session.next_hop);
+        context.send(next_hop, build_message(group, id, message));
     }
 
     /// Tells those who may be waiting for a controller.
     pub fn announce_location(&self, context: &mut Context, group: &Group, location: &Location) {
-        let writer = group.get_config().writer.as_ref().map(|writer| writer.attachment.frontend);
+        let writer = group.get_config().writer.get_holder_session().map(|id| id.frontend);
         for node in [Some(context.id), writer, self.predecessor].into_iter().flatten() {
             context.send(node, Message::Location(location.clone()));
         }
     }
 
-    /// Stays silent without progress, which makes the frontend look for a successor. The controller
-    /// invites no successor unless it `may_move`.
-    pub fn send_status(
-        &mut self,
-        context: &mut Context,
-        replication: &Replication,
-        attachment: SessionId,
-        may_move: bool,
-        is_writer_connected_elsewhere: bool,
-    ) {
+    /// Stays silent without progress, which makes the frontend look for a successor.
+    pub fn send_status(&mut self, context: &mut Context, replication: &Replication, id: SessionId) {
         let group = replication.get_group();
         let Some(config) =
             group.get_committed_config().filter(|_| replication.has_progress(context))
         else {
             return;
         };
-        let is_invitation = may_move && self.should_invite(context, group, attachment);
+        let is_invitation = self.should_invite(context, group, id);
         if is_invitation {
             self.invited_at = Some(context.now);
         }
-        let commit_index = replication.get_log().get_commit_index();
-        let writer = WriterStatus { commit_index, is_writer_connected_elsewhere };
-        let status = SessionStatus { config: config.clone(), is_invitation, writer };
-        self.send_message(context, group, attachment, ControllerMessage::Status(status));
+        let status = SessionStatus { config: config.clone(), is_invitation };
+        self.send_message(context, group, id, ControllerMessage::Status(status));
     }
 
     /// The controller belongs on the node that the writer, or else the sole reader, prefers.
-    fn should_invite(&self, context: &Context, group: &Group, attachment: SessionId) -> bool {
-        let Some(session) = self.sessions.get(&attachment) else { return false };
+    fn should_invite(&self, context: &Context, group: &Group, id: SessionId) -> bool {
+        let Some(session) = self.sessions.get(&id) else { return false };
         let config = group.get_config();
-        let is_owner = match &config.writer {
-            Some(writer) => writer.attachment == attachment,
+        let is_owner = match config.writer.get_holder_session() {
+            Some(holder) => holder == id,
             None => {
                 self.list_open().count() == 1
                     && context.get_elapsed(session.opened_at) >= READER_SETTLE_TIME
@@ -256,55 +227,55 @@ impl Sessions {
             && self.invited_at.is_none_or(|at| context.get_elapsed(at) >= INVITATION_INTERVAL)
     }
 
-    /// Asks whether recorded clients are dead: each one's last frontend, those with a connection, and
-    /// this node, whose machine may be that of a frontend that has ended.
+    /// Asks each record's frontend whether its client has ended. Any frontend of the same boot can
+    /// prove a guest's exit, so this node and those with a connection are asked about the guests too.
     pub fn send_client_checks(
         &self,
         context: &mut Context,
         group: &Group,
-        checks: &[(&ClientId, Option<SessionId>)],
+        records: &[&ClientRecord],
     ) {
-        if checks.is_empty() {
+        if records.is_empty() {
             return;
         }
-        let mut targets: BTreeMap<NodeId, (SessionId, Vec<ClientId>)> = BTreeMap::new();
-        for (client, attachment) in checks {
-            if let Some(attachment) = *attachment {
-                let target = targets.entry(attachment.frontend).or_insert((attachment, Vec::new()));
-                target.1.push(ClientId::clone(client));
+        let mut targets: BTreeMap<NodeId, SessionId> = BTreeMap::new();
+        targets.insert(context.id, SessionId { frontend: context.id, ..Default::default() });
+        // An open session comes last, because it has the best route.
+        let recorded = records.iter().map(|it| it.session).filter(|id| *id != SessionId::default());
+        targets.extend(recorded.chain(self.list_open()).map(|id| (id.frontend, id)));
+        for (frontend, id) in targets {
+            let is_asked = |ClientRecord { client, session, .. }: &ClientRecord| {
+                session.frontend == frontend
+                    || client.get_process().is_some_and(|_| client.is_guest())
+            };
+            let asked = records.iter().filter(|record| is_asked(record));
+            let clients = Arc::<[_]>::from_iter(asked.map(|record| record.client.clone()));
+            if clients.is_empty() {
+                continue;
             }
-        }
-        let all_clients: Arc<[ClientId]> = checks.iter().map(|check| check.0.clone()).collect();
-        let own_attachment = SessionId { frontend: context.id, ..Default::default() };
-        targets.insert(context.id, (own_attachment, all_clients.to_vec()));
-        if let Some(frontend) = group.get_config().writer.as_ref().map(|it| it.attachment.frontend)
-            && frontend.is_frontend()
-            && self.list_next_hops(context.now, frontend).next().is_none()
-            && let Some((attachment, clients)) = targets.get(&frontend)
-        {
-            let message = ControllerMessage::CheckClients(clients.as_slice().into());
-            for node in list_rendezvous_hosts(context.directory.get_catalog(), frontend) {
-                context.send(node, build_message(group, *attachment, message.clone()));
+            let message = ControllerMessage::CheckClients { asked_at: context.now, clients };
+            if frontend.is_frontend() && !self.is_live(context.now, id) {
+                for node in list_rendezvous_hosts(context.directory.get_catalog(), frontend) {
+                    context.send(node, build_message(group, id, message.clone()));
+                }
             }
-        }
-        for attachment in self.list_open() {
-            targets.remove(&attachment.frontend);
-            let message = ControllerMessage::CheckClients(all_clients.clone());
-            self.send_message(context, group, attachment, message);
-        }
-        for (attachment, clients) in targets.into_values() {
-            let message = ControllerMessage::CheckClients(clients.into());
-            self.send_message(context, group, attachment, message);
+            self.send_message(context, group, id, message);
         }
     }
 
     pub fn remove_expired(&mut self, context: &Context, group: &Group) {
-        let writer = group.get_config().writer.as_ref().map(|writer| writer.attachment);
-        self.sessions.retain(|attachment, session| {
-            let is_needed = session.is_open() || Some(*attachment) == writer;
-            let timeout =
-                if is_needed { context.settings.writer_timeout } else { READER_SETTLE_TIME };
-            context.get_elapsed(session.heard_at) <= timeout
+        let writer = &group.get_config().writer;
+        self.sessions.retain(|id, session| {
+            let is_needed = session.is_open() || Some(*id) == writer.get_holder_session();
+            let timeout = if is_needed { SESSION_TIMEOUT } else { READER_SETTLE_TIME };
+            if context.get_elapsed(session.heard_at) <= timeout {
+                return true;
+            }
+            if session.is_open() {
+                session.report = Arc::default();
+            }
+            // Its `sequence` keeps a delayed report from removing the record.
+            writer.readers.iter().any(|reader| reader.session == *id)
         });
     }
 }

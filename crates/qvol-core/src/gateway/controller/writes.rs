@@ -43,10 +43,10 @@ pub(super) struct Writes {
     pub space_checks: SpaceChecks,
 }
 
-/// Returns the attachment whose writes are admitted, and the `writer_generation` from which they
+/// Returns the session whose writes are admitted, and the `writer_generation` from which they
 /// are. There is none while the writer changes.
 fn get_admitted_writer(group: &Group) -> Option<(SessionId, u64)> {
-    let grant = group.get_committed_config()?.get_grant();
+    let grant = group.get_committed_config()?.writer.get_grant();
     grant.filter(|_| !group.is_grant_changing() && !group.get_config().is_deleted)
 }
 
@@ -63,15 +63,15 @@ impl Writes {
         !self.queued.is_empty()
     }
 
-    pub fn is_pending(&self, group: &Group, attachment: SessionId, number: u64) -> bool {
-        get_admitted_writer(group).is_some_and(|(admitted, _)| admitted == attachment)
+    pub fn is_pending(&self, group: &Group, session: SessionId, number: u64) -> bool {
+        get_admitted_writer(group).is_some_and(|(admitted, _)| admitted == session)
             && matches!(self.results.get(&number), Some(WriteState::Pending(_)))
     }
 
     fn is_current(&self, group: &Group, address: SessionAddress, number: u64) -> bool {
         number >= self.watermark
-            && get_admitted_writer(group).is_some_and(|(attachment, grant)| {
-                attachment == address.session && address.writer_generation >= grant
+            && get_admitted_writer(group).is_some_and(|(session, grant)| {
+                session == address.session && address.writer_generation >= grant
             })
     }
 

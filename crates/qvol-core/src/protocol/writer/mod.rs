@@ -1,17 +1,20 @@
 //! Who may write a volume, as its config records it. `docs/writer.md` states the rules.
 
 mod refusal;
+mod rules;
+mod upgrade;
 
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::refusal::Refusal;
-use crate::{ClientId, Epoch, GuestName, MachineId, Peer, SessionId};
+pub(crate) use self::{rules::WriterChange, upgrade::convert_stored_config};
+use crate::{ClientId, ClientName, Epoch, GuestName, MachineId, Peer, SessionId};
 
 /// A fence is never dropped for room. A change that would exceed this count is refused.
 pub const MAX_FENCE_COUNT: usize = 512;
-/// Bounds the tools that share the role, the readers, and each list in a session's report.
+/// Bounds the tools that share the role, and each list in a session's report.
 pub const MAX_CLIENT_COUNT: usize = 256;
 
 /// A connection that asks after another has its number gets a higher one. The default is below
@@ -31,8 +34,6 @@ pub struct NumberedConnection {
     pub number: ConnectionNumber,
     /// The `TAG` of a plain name. It has no effect on a Unix socket.
     pub tag: Option<String>,
-    /// The export name contains the volume's id.
-    pub has_volume_id: bool,
 }
 
 impl NumberedConnection {
@@ -91,24 +92,22 @@ pub struct Departure {
 }
 
 impl Departure {
-    /// Whether this departure through `session` ends `record`, unless that is a fence.
-    fn ends_record(&self, session: SessionId, record: &ClientRecord) -> bool {
-        record.client.may_be(&self.client)
-            && match self.client.is_plain() {
-                true => record.session.frontend == session.frontend,
-                // A Unix connection may have been renumbered since it was recorded.
-                false if self.client.is_one_process() => self.connection >= record.connection,
-                false => self.connection == record.connection,
+    fn ends_record(&self, session: SessionId, record: &ClientRecord, is_fence: bool) -> bool {
+        let is_same_client = record.client.may_be(&self.client);
+        is_same_client
+            && match (&record.client.name, is_fence) {
+                (ClientName::Plain, false) => record.session.frontend == session.frontend,
+                // A plain Unix process may connect again, so only its exit ends its fence.
+                (ClientName::Plain, true) => {
+                    self.is_writer_disconnect
+                        && self.client.is_remote()
+                        && record.session == session
+                }
+                // A tool's connection is recorded only when it writes.
+                (ClientName::Proxied(_), false) => self.connection >= record.connection,
+                // On an earlier connection, NBD_CMD_DISC may be a delayed request of another process.
+                _ => self.connection == record.connection,
             }
-    }
-
-    /// A plain Unix process may connect again, so only its exit ends its fence.
-    fn ends_fence(&self, session: SessionId, fence: &ClientRecord) -> bool {
-        self.ends_record(session, fence)
-            && (!self.client.is_plain()
-                || (self.is_writer_disconnect
-                    && self.client.is_remote()
-                    && fence.session == session))
     }
 }
 
@@ -145,8 +144,6 @@ pub struct WriterState {
     pub grant: Option<Grant>,
     /// A connection outside the group of `grant` has written since this number was issued.
     pub floor: ConnectionNumber,
-    /// The volume was recovered, so any other export name may be that of its source's writer.
-    pub requires_volume_id: bool,
 }
 
 fn find_record<'a>(
@@ -157,11 +154,6 @@ fn find_record<'a>(
 }
 
 impl WriterState {
-    /// Returns the state of a volume that `qvol volume recover` makes.
-    pub fn for_recovery() -> Self {
-        Self { requires_volume_id: true, ..Self::default() }
-    }
-
     pub fn has_holder(&self) -> bool {
         !self.holders.is_empty()
     }
@@ -207,8 +199,8 @@ impl WriterState {
     pub fn is_changed_by(&self, session: SessionId, departure: &Departure) -> bool {
         let guests = self.readers.iter().filter(|reader| reader.client.is_guest());
         let mut records = self.holders.iter().chain(self.get_successor_record()).chain(guests);
-        records.any(|record| departure.ends_record(session, record))
-            || self.fences.iter().any(|fence| departure.ends_fence(session, fence))
+        records.any(|record| departure.ends_record(session, record, false))
+            || self.fences.iter().any(|fence| departure.ends_record(session, fence, true))
     }
 
     fn is_granted(&self, session: SessionId, group: &WritingGroup) -> bool {
@@ -219,25 +211,28 @@ impl WriterState {
         self.guest_id.as_ref().is_some_and(|id| *id != name.id)
     }
 
-    pub fn get_access(&self, session: SessionId, connection: &NumberedConnection) -> Access {
-        let client = &connection.client;
+    /// Returns the access of a client that may not ask for the role.
+    fn get_restriction(&self, client: &ClientId) -> Option<Access> {
         let is_fenced = self.is_fenced(client);
-        if let Some(name) = client.get_guest_name() {
-            let is_recorded = find_record(self.list_unfenced_records(), client).is_some();
-            match (self.has_other_guest_id(name), is_recorded && !is_fenced) {
-                (true, true) => return Access::ReadOnly(Refusal::Revoked),
-                (true, false) => return Access::Refused(Refusal::Revoked),
-                (false, false) => return Access::Refused(Refusal::FencedGuest),
-                (false, true) => {}
-            }
-        } else if is_fenced {
-            return Access::ReadOnly(Refusal::FencedTool);
-        } else if self.requires_volume_id && !connection.has_volume_id {
-            return Access::ReadOnly(Refusal::MissingVolumeId);
+        let Some(name) = client.get_guest_name() else {
+            return is_fenced.then_some(Access::ReadOnly(Refusal::FencedTool));
+        };
+        let mut guests = self.list_unfenced_records().filter(|record| record.client.is_guest());
+        let is_admitted = !is_fenced && guests.any(|record| record.client.may_be(client));
+        match (self.has_other_guest_id(name), is_admitted) {
+            (true, true) => Some(Access::ReadOnly(Refusal::Revoked)),
+            (true, false) => Some(Access::Refused(Refusal::Revoked)),
+            (false, false) => Some(Access::Refused(Refusal::FencedGuest)),
+            (false, true) => None,
         }
-        let may_write = self.is_granted(session, &connection.get_group())
-            && connection.number > self.floor
-            && self.is_holder(client);
-        if may_write { Access::Write } else { Access::Claim }
+    }
+
+    pub fn get_access(&self, session: SessionId, connection: &NumberedConnection) -> Access {
+        self.get_restriction(&connection.client).unwrap_or_else(|| {
+            let may_write = self.is_granted(session, &connection.get_group())
+                && connection.number > self.floor
+                && self.is_holder(&connection.client);
+            if may_write { Access::Write } else { Access::Claim }
+        })
     }
 }

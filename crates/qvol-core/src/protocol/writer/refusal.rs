@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ClientRecord, MAX_FENCE_COUNT};
-use crate::{ClientId, NodeId, Peer};
+use crate::{ClientId, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Refusal {
@@ -18,7 +18,6 @@ pub enum Refusal {
     Revoked,
     FencedGuest,
     FencedTool,
-    MissingVolumeId,
     /// A migration's source may be this fenced client.
     FencedName(Box<ClientRecord>),
     /// Several readers have the name of a migration's source, or a tool holds the role.
@@ -36,18 +35,18 @@ impl Refusal {
             Self::Superseded => {
                 format!("another connection has written {volume} since this one opened")
             }
-            Self::InUse(record) => {
-                let host = get_host(record);
-                match &record.client.peer {
-                    Peer::Address(address) => {
-                        format!("{volume} is in use by {address} through {host}")
-                    }
-                    Peer::Process(crate::ProcessId { pid: Some(pid), .. }) => {
-                        format!("{volume} is in use by process {} on {host}", pid.number)
-                    }
-                    _ => format!("{volume} is in use by {} on {host}", record.client),
+            Self::InUse(record) => match record.client.get_process().and_then(|it| it.pid) {
+                Some(pid) => {
+                    format!("{volume} is in use by process {} on {}", pid.number, get_host(record))
                 }
-            }
+                // Nothing proves the exit of such a client.
+                None => format!(
+                    "{volume} is in use by {} on {}; if that has ended, run qvol volume handover \
+                     {volume}",
+                    record.client,
+                    get_host(record)
+                ),
+            },
             Self::Unreachable(record) => format!(
                 "{volume} was in use on {}, which does not answer; if it is down, run qvol volume \
                  handover {volume}",
@@ -59,10 +58,6 @@ impl Refusal {
             ),
             Self::FencedGuest => "this guest has migrated, and is fenced".to_owned(),
             Self::FencedTool => format!("this client of {volume} was fenced by a handover"),
-            Self::MissingVolumeId => format!(
-                "{volume} was recovered, and takes writes only through a name with its id; qvol \
-                 volume uri {volume} prints one"
-            ),
             Self::FencedName(record) => format!(
                 "a fenced guest on {} has the same name; stop it, or unfence it: qvol volume \
                  unfence {volume} {}",

@@ -31,7 +31,7 @@ const MAX_FAILED_RANGE_COUNT: usize = 1024;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct ClientRead {
-    pub attachment: SessionId,
+    pub session: SessionId,
     pub number: u64,
     pub kind: ReadKind,
     pub bytes: Range<u64>,
@@ -49,7 +49,7 @@ pub(super) struct FinishedPatch {
 #[derive(Clone, Debug, Hash)]
 pub(super) struct HeldReply {
     round: u64,
-    pub attachment: SessionId,
+    pub session: SessionId,
     pub number: u64,
     pub result: Result<IoReply, IoError>,
     pub receipt: Receipt,
@@ -92,16 +92,13 @@ impl Reads {
         }
     }
 
-    pub fn is_pending(&self, attachment: SessionId, number: u64) -> bool {
+    pub fn is_pending(&self, session: SessionId, number: u64) -> bool {
         let is_same = |read: &Read| {
-            matches!(read.purpose, Purpose::Client { attachment: other, number: other_number, .. }
-                if (other, other_number) == (attachment, number))
+            matches!(read.purpose, Purpose::Client { session: other, number: other_number, .. }
+                if (other, other_number) == (session, number))
         };
         self.pending.values().chain(self.hedged.values().map(|(read, _)| read)).any(is_same)
-            || self
-                .held
-                .iter()
-                .any(|reply| (reply.attachment, reply.number) == (attachment, number))
+            || self.held.iter().any(|reply| (reply.session, reply.number) == (session, number))
     }
 
     pub fn start_client_read(
@@ -109,7 +106,7 @@ impl Reads {
         context: &mut Context,
         replication: &Replication,
         confirmations: &mut Confirmations,
-        ClientRead { attachment, number, kind, bytes, receipt }: ClientRead,
+        ClientRead { session, number, kind, bytes, receipt }: ClientRead,
     ) {
         if self.get_count() + self.held.len() >= MAX_READ_COUNT {
             return;
@@ -118,14 +115,14 @@ impl Reads {
         let is_too_long = kind == ReadKind::Data && blocks.end - blocks.start > MAX_ENTRY_BLOCKS;
         if bytes.is_empty() || bytes.end > replication.get_config().size_bytes || is_too_long {
             let result = Err(IoError::OutOfRange);
-            return self.held.push(HeldReply { round: 0, attachment, number, result, receipt });
+            return self.held.push(HeldReply { round: 0, session, number, result, receipt });
         }
         let query = match kind {
             ReadKind::Data => Query::Blocks(blocks),
             ReadKind::Extents => Query::Extents(blocks),
         };
         let round = confirmations.request_round();
-        let purpose = Purpose::Client { attachment, number, bytes, round, receipt };
+        let purpose = Purpose::Client { session, number, bytes, round, receipt };
         self.start_read(context, replication, query, purpose);
     }
 
@@ -330,8 +327,8 @@ impl Reads {
     }
 
     fn hold_reply(&mut self, purpose: Purpose, result: Result<IoReply, IoError>) {
-        if let Purpose::Client { attachment, number, round, receipt, .. } = purpose {
-            self.held.push(HeldReply { round, attachment, number, result, receipt });
+        if let Purpose::Client { session, number, round, receipt, .. } = purpose {
+            self.held.push(HeldReply { round, session, number, result, receipt });
         }
     }
 
@@ -386,7 +383,7 @@ impl Reads {
     ) {
         let group = replication.get_group();
         let is_abandoned = match read.purpose {
-            Purpose::Client { attachment, .. } => !sessions.contains(attachment),
+            Purpose::Client { session, .. } => !sessions.contains(session),
             Purpose::Repair { .. } => context.get_elapsed(read.started_at) > REPAIR_TIMEOUT,
             Purpose::Patch { .. } => false,
         };

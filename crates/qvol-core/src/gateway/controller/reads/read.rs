@@ -19,7 +19,7 @@ const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, Hash)]
 pub(super) enum Purpose {
     /// The reply also waits until a quorum has confirmed the epoch in `round`.
-    Client { attachment: SessionId, number: u64, bytes: Range<u64>, round: u64, receipt: Receipt },
+    Client { session: SessionId, number: u64, bytes: Range<u64>, round: u64, receipt: Receipt },
     /// Needs no confirmation: under a superseded epoch the entry that follows is rejected.
     Patch { number: u64, patch: Patch },
     /// Goes on until `suspects` have answered: the member that reported corruption, or two that differ.

@@ -86,7 +86,7 @@ impl Group {
 
     /// Whether the proposed config admits other writes than the committed one.
     pub fn is_grant_changing(&self) -> bool {
-        self.get_committed_config().is_some_and(|old| old.get_grant() != self.config.get_grant())
+        self.get_committed_config().is_some_and(|old| old.writer.grant != self.config.writer.grant)
     }
 
     pub fn get_followers(&self) -> &[Follower] {

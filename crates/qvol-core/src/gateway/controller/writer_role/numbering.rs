@@ -1,8 +1,6 @@
-//! Issues the connection numbers of one epoch.
+//! Issues the connection numbers of one epoch, and knows which of them precede the last write.
 
-use std::collections::VecDeque;
-
-use crate::{ConnectionNumber, Epoch, SessionId};
+use crate::{ConnectionNumber, SessionId, VolumeConfig};
 
 /// Further handshakes are dropped, and their frontends repeat them.
 const MAX_HANDSHAKE_COUNT: usize = 4096;
@@ -11,50 +9,54 @@ const MAX_HANDSHAKE_COUNT: usize = 4096;
 /// controller would issue one below those of earlier connections.
 #[derive(Clone, Debug, Hash)]
 struct Handshake {
-    attachment: SessionId,
+    session: SessionId,
     token: u64,
     round: u64,
 }
 
 #[derive(Clone, Debug, Hash)]
 pub(in crate::gateway::controller) struct Numbering {
-    last_number: ConnectionNumber,
-    handshakes: VecDeque<Handshake>,
+    pub(super) last_number: ConnectionNumber,
+    /// What `last_number` was at the last write.
+    pub(super) number_at_last_write: ConnectionNumber,
+    handshakes: Vec<Handshake>,
 }
 
 impl Numbering {
-    pub fn new(epoch: Epoch) -> Self {
-        Self { last_number: ConnectionNumber { epoch, counter: 0 }, handshakes: VecDeque::new() }
+    /// The previous controller's last write is unknown, so a granted group counts as having just written.
+    pub(super) fn new(config: &VolumeConfig) -> Self {
+        let last_number = ConnectionNumber { epoch: config.version.epoch, counter: 0 };
+        let number_at_last_write =
+            if config.writer.grant.is_some() { last_number } else { config.writer.floor };
+        Self { last_number, number_at_last_write, handshakes: Vec::new() }
+    }
+
+    pub fn record_write(&mut self) {
+        self.number_at_last_write = self.last_number;
     }
 
     /// `request_round` returns a confirmation round that has not been sent yet.
     pub fn add_handshake(
         &mut self,
-        attachment: SessionId,
+        session: SessionId,
         token: u64,
         request_round: impl FnOnce() -> u64,
     ) {
-        let is_same = |other: &Handshake| (other.attachment, other.token) == (attachment, token);
+        let is_same = |other: &Handshake| (other.session, other.token) == (session, token);
         if self.handshakes.len() < MAX_HANDSHAKE_COUNT && !self.handshakes.iter().any(is_same) {
-            self.handshakes.push_back(Handshake { attachment, token, round: request_round() });
+            self.handshakes.push(Handshake { session, token, round: request_round() });
         }
     }
 
-    /// Returns the attachment, token and new number of a handshake whose round is confirmed.
-    pub fn pop_handshake(
+    /// Returns the session, token and new number of each handshake whose session and round are ready.
+    pub(super) fn issue_numbers(
         &mut self,
-        is_confirmed: impl Fn(u64) -> bool,
-    ) -> Option<(SessionId, u64, ConnectionNumber)> {
-        let handshake = self.handshakes.pop_front_if(|handshake| is_confirmed(handshake.round))?;
-        Some((handshake.attachment, handshake.token, self.issue_number()))
-    }
-
-    pub(super) fn issue_number(&mut self) -> ConnectionNumber {
-        self.last_number.counter += 1;
-        self.last_number
-    }
-
-    pub fn get_last_number(&self) -> ConnectionNumber {
-        self.last_number
+        is_ready: impl Fn(SessionId, u64) -> bool,
+    ) -> impl Iterator<Item = (SessionId, u64, ConnectionNumber)> {
+        let ready = self.handshakes.extract_if(.., move |it| is_ready(it.session, it.round));
+        ready.map(|Handshake { session, token, .. }| {
+            self.last_number.counter += 1;
+            (session, token, self.last_number)
+        })
     }
 }

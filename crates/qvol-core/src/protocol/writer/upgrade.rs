@@ -1,0 +1,153 @@
+//! Converts the writer's fields in a config that 0.1.0 to 0.2.0 have stored.
+//!
+//! No connection outlives the upgrade, and the next controller issues higher numbers than all
+//! earlier ones. So the recorded connections and floors are not needed.
+
+use std::net::IpAddr;
+
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use super::{ClientRecord, ConnectionNumber, WriterChange, WriterState};
+use crate::{
+    ClientId, ClientName, GuestName, MachineId, NamespacedPid, Peer, ProcessId, SessionId,
+};
+
+const STATE_FIELD: &str = "writer_state";
+
+#[derive(Deserialize)]
+enum StoredClient {
+    /// Of 0.1.0. `boot_id` ends in `/` and the pid namespace. A `pid` or `start_time` of 0 is unknown.
+    Process {
+        boot_id: String,
+        pid: u32,
+        start_time: u64,
+    },
+    /// `label` is the `ID` of either `NAME@ID` or `NAME:VOLUME_ID@ID`.
+    Remote {
+        address: IpAddr,
+        label: Option<String>,
+    },
+    Labeled {
+        boot_id: String,
+        label: String,
+    },
+    Local {
+        process: ProcessId,
+        label: Option<String>,
+    },
+}
+
+#[derive(Deserialize)]
+struct StoredWriter {
+    attachment: SessionId,
+    clients: Vec<StoredClient>,
+    #[serde(default)]
+    machine: MachineId,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum StoredRecord {
+    Record {
+        client: StoredClient,
+        attachment: Option<SessionId>,
+    },
+    /// A fence of 0.1.0.
+    Client(StoredClient),
+}
+
+#[derive(Deserialize)]
+struct StoredState {
+    writer: Option<StoredWriter>,
+    writer_generation: u64,
+    fenced_clients: Vec<StoredRecord>,
+    #[serde(default)]
+    readers: Vec<StoredRecord>,
+}
+
+fn build_guest_name(id: String) -> ClientName {
+    ClientName::Guest(GuestName { id, suffix: 0 })
+}
+
+impl StoredClient {
+    /// `build_remote_name` decides what the `label` of a TCP client stands for.
+    fn convert(self, build_remote_name: fn(String) -> ClientName) -> ClientId {
+        let (name, peer) = match self {
+            Self::Process { boot_id, pid, start_time } => {
+                let (boot_id, namespace) = boot_id.split_once('/').unwrap_or((&boot_id, ""));
+                let namespace = namespace.parse().unwrap_or_default();
+                let process = ProcessId {
+                    boot_id: boot_id.to_owned(),
+                    pidfs_inode: None,
+                    pid: (pid != 0).then_some(NamespacedPid { namespace, number: pid }),
+                    start_time: (start_time != 0).then_some(start_time),
+                };
+                (None, Peer::Process(process))
+            }
+            Self::Remote { address, label } => {
+                (label.map(build_remote_name), Peer::Address(address))
+            }
+            Self::Labeled { boot_id, label } => {
+                (Some(ClientName::Proxied(label)), Peer::Boot(boot_id))
+            }
+            Self::Local { process, label } => (label.map(build_guest_name), Peer::Process(process)),
+        };
+        ClientId { name: name.unwrap_or(ClientName::Plain), peer }
+    }
+}
+
+impl StoredRecord {
+    fn convert(self, build_remote_name: fn(String) -> ClientName) -> ClientRecord {
+        let (client, session) = match self {
+            Self::Record { client, attachment } => (client, attachment.unwrap_or_default()),
+            Self::Client(client) => (client, SessionId::default()),
+        };
+        let (machine, connection) = Default::default();
+        ClientRecord { client: client.convert(build_remote_name), session, machine, connection }
+    }
+}
+
+impl StoredState {
+    /// A TCP client with an ID becomes whichever kind is stricter: a handover keeps a tool's fence,
+    /// and an adoption fences only guests. A holder becomes a guest at its next handshake as one.
+    fn convert(self) -> WriterState {
+        let fences = self.fenced_clients.into_iter().map(|it| it.convert(ClientName::Proxied));
+        let readers = self.readers.into_iter().map(|it| it.convert(build_guest_name));
+        let holders = self.writer.into_iter().flat_map(|writer| {
+            writer.clients.into_iter().map(move |client| ClientRecord {
+                client: client.convert(ClientName::Proxied),
+                session: writer.attachment,
+                machine: writer.machine,
+                connection: ConnectionNumber::default(),
+            })
+        });
+        let state = WriterState {
+            generation: self.writer_generation,
+            holders: holders.collect(),
+            fences: fences.collect(),
+            readers: readers.collect(),
+            ..WriterState::default()
+        };
+        let (id, holder) = match &state.holders[..] {
+            [holder] => match &holder.client.name {
+                ClientName::Guest(name) => (&name.id, holder),
+                ClientName::Proxied(id) if holder.client.is_remote() => (id, holder),
+                _ => return state,
+            },
+            _ => return state,
+        };
+        let mut change = WriterChange::new(&state, state.floor, state.floor);
+        change.adopt_volume(id.clone(), holder.clone());
+        change.state
+    }
+}
+
+/// Returns the config with `fields`, and with the writer's state if that is missing.
+pub(crate) fn convert_stored_config(mut fields: Map<String, Value>) -> serde_json::Result<Value> {
+    if !fields.contains_key(STATE_FIELD) {
+        let state = StoredState::deserialize(&fields)?.convert();
+        fields.insert(STATE_FIELD.to_owned(), serde_json::to_value(state)?);
+    }
+    Ok(Value::Object(fields))
+}

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 
+use crate::client::Reconnect;
+
 const DEFAULT_PORT: u16 = 10809;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,17 +22,31 @@ pub(crate) enum Address {
 pub struct NbdUri {
     text: String,
     pub(crate) address: Address,
-    pub(crate) export_name: String,
+    export_name: String,
 }
 
 impl NbdUri {
-    pub(crate) fn has_client_id(&self) -> bool {
-        self.export_name.contains('@')
+    /// The export name without its `:VOLUME_ID`, `+TAG` and `@CLIENT_ID`.
+    pub fn get_volume_name(&self) -> &str {
+        self.export_name.split_once([':', '+', '@']).map_or(&self.export_name, |(name, _)| name)
     }
 
-    /// The export name without its `:VOLUME_ID` and `@CLIENT_ID`.
-    pub fn get_volume_name(&self) -> &str {
-        self.export_name.split_once([':', '@']).map_or(&self.export_name, |(name, _)| name)
+    pub(crate) fn is_guest(&self) -> bool {
+        self.export_name.contains(':') && self.export_name.contains('@')
+    }
+
+    /// Returns the name to ask for. A client that reconnects omits its `+TAG`, because the server does
+    /// not order the writes of one tag: a late one of a lost connection could replace a newer one.
+    pub(crate) fn get_export_name(&self, reconnect: Reconnect) -> &str {
+        let name = &self.export_name;
+        let has_tag = reconnect != Reconnect::Never && !name.contains('@');
+        name.split_once('+').filter(|_| has_tag).map_or(name, |(prefix, _)| prefix)
+    }
+
+    /// Whether several connections may write together. Otherwise each would close the others.
+    pub(crate) fn has_shared_group(&self, reconnect: Reconnect) -> bool {
+        let name = self.get_export_name(reconnect);
+        !name.contains('@') && (matches!(self.address, Address::Unix(_)) || name.contains('+'))
     }
 }
 
@@ -124,6 +140,23 @@ mod tests {
         ] {
             let uri: NbdUri = text.parse().unwrap();
             assert_eq!((uri.address, uri.export_name.as_str()), (address, export_name));
+        }
+    }
+
+    #[test]
+    fn a_tag_is_used_only_without_reconnections() {
+        for (text, reconnect, export_name, has_shared_group) in [
+            ("nbd://host/a+job", Reconnect::Never, "a+job", true),
+            ("nbd://host/a+job", Reconnect::Fast, "a", false),
+            ("nbd://host/a", Reconnect::Never, "a", false),
+            ("nbd://host/a:ff@vm+2", Reconnect::Qemu, "a:ff@vm+2", false),
+            ("nbd+unix:///a?socket=s", Reconnect::Fast, "a", true),
+            ("nbd+unix:///a@vm?socket=s", Reconnect::Never, "a@vm", false),
+        ] {
+            let uri: NbdUri = text.parse().unwrap();
+            assert_eq!(uri.get_volume_name(), "a");
+            assert_eq!(uri.get_export_name(reconnect), export_name, "{text}");
+            assert_eq!(uri.has_shared_group(reconnect), has_shared_group, "{text}");
         }
     }
 

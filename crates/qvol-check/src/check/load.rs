@@ -53,7 +53,7 @@ impl Endpoint {
 
 #[derive(Clone, Copy, Debug)]
 pub struct LoadOptions {
-    /// For each endpoint. A writer with a client ID has only one, with the depth and rate of all.
+    /// For each endpoint. One whose name allows only one connection gives it the depth and rate of all.
     pub connection_count: usize,
     /// The most requests in flight on each connection.
     pub depth: usize,
@@ -240,8 +240,8 @@ impl Generator {
         let total_weight = endpoints.iter().map(get_weight).sum::<f64>();
         let mut sessions = Vec::new();
         for endpoint in endpoints {
-            // Two writing connections with one ID would close each other in turn.
-            let is_single = endpoint.uri.has_client_id() && !endpoint.is_read_only;
+            let Endpoint { uri, is_read_only, .. } = endpoint;
+            let is_single = uri.is_guest() || !(*is_read_only || uri.has_shared_group(options.reconnect));
             let session_count = if is_single { 1 } else { connection_count };
             let share = get_weight(endpoint) / total_weight / session_count as f64;
             let seconds = rate.map_or(0.0, |rate| 1.0 / (share * rate));

@@ -38,7 +38,8 @@ pub struct CheckArgs {
     readers: Vec<NbdUri>,
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// Connections to each URI. A writer with an @ID has one, with the depth of all
+    /// Connections to each URI. A writer has one, with the depth of all, if it has an @ID, or uses TCP
+    /// without both a +TAG and --reconnect never
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     connections: u8,
     /// Requests in flight on each connection

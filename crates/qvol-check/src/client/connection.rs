@@ -46,6 +46,7 @@ struct PendingRequest<T> {
 
 pub(super) struct Connection<T> {
     uri: NbdUri,
+    reconnect: Reconnect,
     socket: Option<OwnedFd>,
     phase: Phase,
     input: Vec<u8>,
@@ -60,9 +61,10 @@ pub(super) struct Connection<T> {
 }
 
 impl<T> Connection<T> {
-    pub fn new(uri: NbdUri) -> Self {
+    pub fn new(uri: NbdUri, reconnect: Reconnect) -> Self {
         Self {
             uri,
+            reconnect,
             socket: None,
             phase: Phase::Greeting,
             input: Vec::new(),
@@ -78,7 +80,6 @@ impl<T> Connection<T> {
         &mut self,
         registry: &Registry,
         index: usize,
-        reconnect: Reconnect,
     ) -> io::Result<()> {
         let socket: OwnedFd = match &self.uri.address {
             Address::Unix(path) => UnixStream::connect(path)?.into(),
@@ -87,7 +88,7 @@ impl<T> Connection<T> {
                 let address = addresses.min_by_key(|address| address.is_ipv6());
                 let stream = TcpStream::connect(address.ok_or(io::ErrorKind::NotFound)?)?;
                 stream.set_nodelay(true)?;
-                if reconnect == Reconnect::Fast {
+                if self.reconnect == Reconnect::Fast {
                     sockopt::set_socket_keepalive(&stream, true)?;
                     sockopt::set_tcp_keepidle(&stream, KEEPALIVE_INTERVAL)?;
                     sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
@@ -167,7 +168,7 @@ impl<T> Connection<T> {
         } else if let Some(socket) = &self.socket
             && self.input.len() >= GREETING_BYTES
         {
-            let answer = wire::answer_greeting(&self.input, &self.uri.export_name)?;
+            let answer = wire::answer_greeting(&self.input, self.uri.get_export_name(self.reconnect))?;
             let count = rustix::net::send(socket, &answer, SendFlags::NOSIGNAL)?;
             ensure!(count == answer.len(), "the socket's send buffer cannot hold the handshake");
             self.input.drain(..GREETING_BYTES);

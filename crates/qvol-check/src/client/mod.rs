@@ -95,7 +95,7 @@ impl<T> Client<T> {
         let poll = Poll::new()?;
         let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
-        let connections: Vec<_> = uris.into_iter().map(Connection::new).collect();
+        let connections: Vec<_> = uris.into_iter().map(|uri| Connection::new(uri, reconnect)).collect();
         let now = Instant::now();
         Ok(Self {
             poll,
@@ -172,7 +172,7 @@ impl<T> Client<T> {
             && time <= now
         {
             self.connect_times.pop();
-            match self.connections[index].connect(self.poll.registry(), index, self.reconnect) {
+            match self.connections[index].connect(self.poll.registry(), index) {
                 // A Unix socket's backlog is full. A blocking client would wait.
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     self.connect_times.push(Reverse((now + FAST_RETRY_DELAY, index)));

@@ -160,14 +160,12 @@ def handshake_beside_paused_tcp_client(variant):
     cluster = DevCluster()
     cluster.create_volume(size="32MiB")
     cluster.fill_volume("node1", 32)
-    client = NbdClient(cluster.get_tcp_address("node1"), "disk")
+    client = NbdClient(cluster.get_tcp_address("node1"), "disk+job")
     client.write_block(0)
     client.send_request(READ, 0, 4 * MIB)
-    # This handshake makes the next write wait for a probe.
     assert cluster.try_read_label("node1") == "data"
     if variant == "overwrite":
-        # NBD_CMD_DISC does not suffice for the probe that this write causes.
-        other = NbdClient(cluster.get_tcp_address("node1"), "disk")
+        other = NbdClient(cluster.get_tcp_address("node1"), "disk+job")
         other.complete_requests([(WRITE, 20 * MIB, b"o" * 4096)])
     client.send_request(WRITE, 20 * MIB, b"w" * 4096)
     client.send_request(DISCONNECT)

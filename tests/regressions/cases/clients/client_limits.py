@@ -13,38 +13,33 @@ from harness.nbd_client import READ, NbdClient
 from harness.network import set_firewall_rules
 from harness.processes import run_command, start_process
 from harness.qemu import Qemu, QemuIo, is_successful
-from harness.verdicts import Skipped, check_promise, log_message, register_case
+from harness.verdicts import check_promise, log_message, register_case
 
 
-@register_case(timeout=400)
+@register_case()
 def tcp_writer_dies_while_paused():
-    """A TCP guest with the printed options is stopped for 30 s, and its machine then loses power."""
-    if not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists():
-        raise Skipped("TCP_RTO_MAX_MS needs Linux 6.15")
-    run_command("ip", "link", "set", "lo", "mtu", "1500")
+    """A TCP guest with unread replies loses power. It keeps the role until a handover, which does not wait."""
     cluster = DevCluster()
     cluster.create_volume()
     cluster.fill_volume("node1", 32)
-    guest = QemuIo(cluster.get_qemu_arguments("--node node1 --tcp"))
-    assert is_successful(guest.run_io("write 0 4k"))
-    port = cluster.get_tcp_address("node1")[1]
-    # The reply arrives after SIGSTOP, and exceeds the guest's receive buffer.
-    cluster.signal_nodes(signal.SIGSTOP, "node1")
-    guest.run_io("read 0 1M", 0.05)
-    guest.process.send_signal(signal.SIGSTOP)
-    cluster.signal_nodes(signal.SIGCONT, "node1")
-    time.sleep(30)
-    log_message(run_command("ss", "-Htnoi", f"sport = :{port}").text)
-    set_firewall_rules(f"tcp dport {port} drop", f"tcp sport {port} drop")
-    failure_time, outcomes = time.monotonic(), []
-    successor = cluster.connect_client("node2", "disk@successor", 60)
-    while "done" not in outcomes and time.monotonic() < failure_time + 280:
-        outcomes.append(successor.try_write_block(0))
-    seconds = time.monotonic() - failure_time
-    log_message(run_command("ss", "-Htnoi", f"sport = :{port}").text)
+    export = cluster.query_json("volume uri disk")["guest_export"]
+    address = cluster.get_tcp_address("node1")
+    guest = NbdClient(address, export)
+    guest.write_block(0)
+    guest.send_request(READ, 0, 8 * MIB)
+    time.sleep(3)
+    set_firewall_rules(f"tcp dport {address[1]} drop", f"tcp sport {address[1]} drop")
+    time.sleep(10)
+    outcome = cluster.try_write_block("node2", "disk@rival", 40)
+    check_promise(outcome == "EPERM", f"a rival's write gave {outcome}")
+    start_time = time.monotonic()
+    cluster.run_cli("volume handover disk")
+    export = cluster.query_json("volume uri disk")["guest_export"]
+    outcome = cluster.try_write_block("node2", export)
+    seconds = time.monotonic() - start_time
     check_promise(
-        outcomes == ["done"] and seconds < 10,
-        f"the successor's writes gave {outcomes} in {seconds:.1f} s",
+        outcome == "done" and seconds < 10,
+        f"the next guest's write gave {outcome} in {seconds:.1f} s",
     )
 
 
@@ -254,7 +249,7 @@ def idle_tcp_guest_after_restart_and_outage():
 
 @register_case()
 def tcp_client_outlasts_short_outage():
-    """The client's network fails for 22 s, which is less than the documented 30 s."""
+    """The client's network fails for 22 s, which is less than the documented 40 s."""
     run_command("ip", "link", "set", "lo", "mtu", "1500")
     cluster = DevCluster()
     cluster.create_volume()

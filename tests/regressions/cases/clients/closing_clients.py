@@ -2,7 +2,6 @@
 
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
 
 from cases.clients.client_contention import start_fio
 from harness.blocks import MIB
@@ -65,49 +64,26 @@ def large_reply_beside_many_readers(variant):
         time.sleep(0.25)
 
 
-@register_case("tcp_2x4", "tcp_2x1024", "tcp_1x4_overwrite", "unix_2x4")
-def read_after_paused_clients_disconnect(variant):
-    """`variant` has the count and the KiB of the writes before NBD_CMD_DISC.
+@register_case("2x4", "1x64")
+def read_after_paused_client_closes(variant):
+    """`variant` has the count and the KiB of the writes that wait for an unread reply's memory.
 
-    The client pauses until a new connection has overwritten them, or until a timeout.
+    No handshake waits for the open socket. The first one after its close waits for the writes.
     """
-    transport, sizes, *triggers = variant.split("_")
-    write_count, write_kib = map(int, sizes.split("x"))
+    write_count, write_kib = map(int, variant.split("x"))
     cluster = start_filled_cluster()
-    if transport == "tcp":
-        client = NbdClient(cluster.get_tcp_address("node1"), "disk")
-    else:
-        client = cluster.connect_client()
+    client = cluster.connect_client()
     client.write_block(0)
-    # The writes wait for a probe over TCP, and otherwise for the reply's memory.
-    client.send_request(READ, 0, (8 if transport == "tcp" else 32) * MIB)
+    client.send_request(READ, 0, 32 * MIB)
     time.sleep(1)
-    assert cluster.try_read_label("node1") == "data"
-    if "overwrite" in triggers:
-        writer = NbdClient(cluster.get_tcp_address("node1"), "disk")
-        writer.write(40 * MIB, b"o" * 4096)
     offsets = [(40 + index) * MIB for index in range(write_count)]
     for offset in offsets:
         client.send_request(WRITE, offset, b"w" * (write_kib << 10))
     client.send_request(DISCONNECT)
     time.sleep(1)
-
-    def overwrite_blocks():
-        other = cluster.connect_client("node1", "disk", 60)
-        written_count = sum(other.read(it, 4096) == b"w" * 4096 for it in offsets)
-        for offset in offsets:
-            other.write(offset, b"n" * 4096)
-        return other, written_count
-
-    future = ThreadPoolExecutor().submit(overwrite_blocks)
-    is_blocked = not wait([future], 15 if triggers else 25).done
-    # A Unix client loses its replies after 10 s.
-    while client.reply_lengths and transport == "tcp":
-        assert not client.receive_reply().errno
-    other, written_count = future.result()
-    replaced_count = sum(other.read(it, 4096) != b"n" * 4096 for it in offsets)
-    check_promise(
-        written_count == write_count and not replaced_count,
-        f"{written_count=}, {replaced_count=}",
-    )
-    check_promise(triggers or not is_blocked, f"the handshake {is_blocked=}")
+    outcome = cluster.try_read_label("node1", timeout=8)
+    check_promise(outcome == "data", f"a read beside the open socket gave {outcome!r}")
+    client.close()
+    other = cluster.connect_client()
+    written_count = sum(other.read(it, 4096) == b"w" * 4096 for it in offsets)
+    check_promise(written_count == write_count, f"{written_count=}")

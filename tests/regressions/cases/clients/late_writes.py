@@ -23,7 +23,7 @@ from harness.processes import run_command, start_thread
 from harness.verdicts import check_promise, register_case, require_condition
 
 
-@register_case("plain", "with_id")
+@register_case("plain", "handover", "with_id")
 def retransmission_after_other_client(variant):
     """A job loses its network and is killed. Its kernel retransmits after a second job has written."""
     run_command("ip", "link", "set", "lo", "mtu", "1500")
@@ -37,13 +37,18 @@ def retransmission_after_other_client(variant):
     )
     # SO_SNDBUFFORCE. The kernel doubles it to the size that autotuning reaches.
     first.socket.setsockopt(socket.SOL_SOCKET, 32, 2 * MIB)
-    if variant == "plain":
+    if variant != "with_id":
         first.write_block(0)
-    set_firewall_rules("ip saddr 127.77.0.1 drop", "ip daddr 127.77.0.1 drop")
+    port = first.socket.getsockname()[1]
+    set_firewall_rules(f"tcp sport {port} drop", f"tcp dport {port} drop")
     for index in indexes:
         first.send_request(WRITE, index * BLOCK_SIZE, build_block("older", index))
     first.close()
-    with NbdClient(address, "disk", source_host="127.77.0.2") as second:
+    # Silence does not move the role, so another address needs a handover.
+    if variant == "handover":
+        cluster.run_cli("volume handover disk")
+    second_host = "127.77.0.1" if variant == "plain" else "127.77.0.2"
+    with NbdClient(address, "disk", source_host=second_host) as second:
         second.write(0, build_blocks("newer", indexes))
     time.sleep(2)
     # On an unlimited loopback device, the FIN follows the data within a millisecond.
@@ -167,7 +172,7 @@ def write_zeroes_beside_other_connections(variant):
     cluster, results = DevCluster(), []
     cluster.create_volume(size="1TiB")
     address = cluster.get_tcp_address("node1")
-    client, *others = [NbdClient(address, "disk", 100) for _ in range(7)]
+    client, *others = [NbdClient(address, "disk+job", 100) for _ in range(7)]
     client.write(client.size - 4096, b"x" * 4096)
 
     def build_request(index):

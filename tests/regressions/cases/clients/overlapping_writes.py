@@ -18,7 +18,7 @@ def large_writes_of_many_connections(variant):
     address = cluster.get_tcp_address("node1")
     if variant == "unix":
         address = cluster.nodes["node1"].nbd_socket
-    clients = [NbdClient(address, "disk") for _ in range(16)]
+    clients = [NbdClient(address, "disk+job") for _ in range(16)]
     deadline, counts = time.monotonic() + 25, collections.Counter()
 
     def run_writer(index):

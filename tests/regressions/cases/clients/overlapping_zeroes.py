@@ -13,7 +13,7 @@ from harness.verdicts import check_promise, register_case
 def write_zeroes_beside_overlapping_writer(client_count):
     cluster = DevCluster()
     cluster.create_volume(size="64MiB")
-    uri = f"nbd://{cluster.nodes['node1'].nbd_address}/disk"
+    uri = f"nbd://{cluster.nodes['node1'].nbd_address}/disk+job"
     load = "fio --name=load --ioengine=nbd --time_based --runtime=90 --bs=4k --rw=randwrite"
     start_process(*load.split(), "--iodepth=32", f"--uri={uri}", log_name="fio")
     time.sleep(2)

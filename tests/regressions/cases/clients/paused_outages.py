@@ -1,8 +1,8 @@
-"""A TCP connection is closed only after 30 s in which the client's kernel answers nothing."""
+"""A TCP connection is closed only after over 40 s in which the client's kernel answers nothing."""
 
 import time
 
-from cases.writer.migration_faults import start_cluster
+from harness.guests import start_cluster
 from harness.blocks import MIB
 from harness.nbd_client import READ, NbdClient
 from harness.network import set_firewall_rules

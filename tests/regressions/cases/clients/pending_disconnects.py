@@ -13,26 +13,41 @@ from harness.verdicts import check_promise, register_case
 OLD_DATA, NEW_DATA = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
 
 
-@register_case()
-def disconnect_behind_full_queue():
-    """The unread replies fit in the socket's buffer, and the client does not half-close."""
+@register_case("same_group", "other_group")
+def disconnect_behind_full_queue(variant):
+    """A write and NBD_CMD_DISC wait behind 400 rate-limited reads, and a new connection then writes.
+
+    Within one group, only a client that closes its socket has its write ordered.
+    """
     cluster = start_filled_cluster()
     cluster.run_cli("volume set disk --iops 30")
-    client = cluster.connect_client()
+    address = cluster.nodes["node1"].nbd_socket
+    if variant == "other_group":
+        address = cluster.get_tcp_address("node1")
+    client = NbdClient(address, "disk")
     client.write_block(0)
     for index in range(400):
         client.send_request(READ, index * BLOCK_SIZE, 512)
     time.sleep(0.5)
-    client.send_request(WRITE, 40 * MIB, OLD_DATA)
+    client.send_request(WRITE, 40 * MIB, OLD_DATA * 2)
     client.send_request(DISCONNECT)
-    time.sleep(0.5)
-    assert client.socket.recv(1, socket.MSG_PEEK)
-    other = cluster.connect_client()
+    if variant == "same_group":
+        client.close()
+    other = NbdClient(address, "disk")
     other.write(40 * MIB, NEW_DATA)
-    while client.reply_lengths:
-        assert not client.receive_reply().errno
-    is_replaced = other.read(40 * MIB, BLOCK_SIZE) != NEW_DATA
-    check_promise(not is_replaced, "the write before NBD_CMD_DISC replaced a newer one")
+    with contextlib.suppress(OSError):
+        while client.socket.recv(MIB):
+            pass
+    time.sleep(1)
+    data = other.read(40 * MIB, 2 * BLOCK_SIZE)
+    check_promise(
+        data[:BLOCK_SIZE] == NEW_DATA,
+        "the write before NBD_CMD_DISC replaced a newer one",
+    )
+    check_promise(
+        variant == "other_group" or data[BLOCK_SIZE:] == OLD_DATA,
+        "the write before the close did not take effect",
+    )
 
 
 @register_case()
@@ -54,11 +69,11 @@ def replies_of_paused_unix_reader():
 
 
 @register_case()
-def write_behind_discarded_reply():
-    """The write waits for the reply's memory, and conflicts with one after the node's last send."""
+def write_behind_unread_reply():
+    """The write waits for the reply's memory, while another connection of its tag overwrites the block."""
     cluster = start_filled_cluster()
     client, other = (
-        NbdClient(cluster.get_tcp_address("node1"), "disk") for _ in range(2)
+        NbdClient(cluster.get_tcp_address("node1"), "disk+job") for _ in range(2)
     )
     client.send_request(READ, 0, 32 * MIB)
     time.sleep(1)
@@ -79,8 +94,8 @@ def write_of_paused_libnbd_client():
     """libnbd half-closes its TCP socket after NBD_CMD_DISC, and pauses for 14 s."""
     cluster = start_filled_cluster()
     host, port = cluster.get_tcp_address("node1")
-    other, client = NbdClient((host, port), "disk"), nbd.NBD()
-    client.connect_uri(f"nbd://{host}:{port}/disk")
+    other, client = NbdClient((host, port), "disk+job"), nbd.NBD()
+    client.connect_uri(f"nbd://{host}:{port}/disk+job")
     other.write(40 * MIB, OLD_DATA)
     buffers = nbd.Buffer(8 * MIB), nbd.Buffer.from_bytearray(bytearray(NEW_DATA))
     client.aio_pread(buffers[0], 0)

@@ -1,4 +1,4 @@
-"""A TCP client with unread replies outlasts an outage of 27 s, also soon after another."""
+"""A TCP client with unread replies outlasts an outage of 40 s, also soon after another."""
 
 import time
 
@@ -7,7 +7,7 @@ from cases.clients.silent_connections import (
     DROP_RULE,
     count_server_connections,
 )
-from cases.writer.migration_faults import start_cluster
+from harness.guests import start_cluster
 from harness.nbd_client import READ, NbdClient
 from harness.network import set_firewall_rules
 from harness.verdicts import check_promise, register_case
@@ -22,7 +22,7 @@ def drop_packets(seconds):
 
 @register_case("repeated", "control")
 def outage_with_unread_replies(variant):
-    """An outage of 26.5 s starts 6.2 s after one of 14 s, which the control omits."""
+    """An outage of 40 s starts 6.2 s after one of 14 s, which the control omits."""
     start_cluster()
     clients = [NbdClient(ADDRESS, "disk") for _ in range(8)]
     for client in clients:
@@ -33,7 +33,7 @@ def outage_with_unread_replies(variant):
         drop_packets(14)
         time.sleep(6.2)
     assert count_server_connections() == len(clients)
-    drop_packets(26.5)
-    time.sleep(3)
+    drop_packets(40)
+    time.sleep(5)
     closed_count = len(clients) - count_server_connections()
-    check_promise(not closed_count, f"after an outage of 26.5 s, {closed_count=}")
+    check_promise(not closed_count, f"after an outage of 40 s, {closed_count=}")

@@ -15,8 +15,8 @@ def large_request_beside_repeated_zeroes():
     cluster = DevCluster()
     cluster.create_volume()
     address = cluster.get_tcp_address("node1")
-    client = NbdClient(address, "disk", 60)
-    other, outcomes = NbdClient(address, "disk", 35), []
+    client = NbdClient(address, "disk+job", 60)
+    other, outcomes = NbdClient(address, "disk+job", 35), []
 
     def generate_requests():
         offset_mib = 0

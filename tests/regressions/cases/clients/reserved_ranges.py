@@ -16,7 +16,7 @@ def large_write_inside_write_zeroes():
     address, outcomes = cluster.get_tcp_address("node1"), []
     data = b"1" * 32 * MIB
     for _ in range(5):
-        with NbdClient(address, "disk") as first, NbdClient(address, "disk") as second:
+        with NbdClient(address, "disk+job") as first, NbdClient(address, "disk+job") as second:
             first.write_block(0)
             zeroes = ThreadPoolExecutor().submit(
                 first.try_request, WRITE_ZEROES, 0, 192 * MIB, FLAG_NO_HOLE
@@ -36,7 +36,7 @@ def small_write_inside_limited_write_zeroes():
     cluster.create_volume()
     cluster.run_cli("volume set disk --bandwidth 5MB")
     first, second = (
-        NbdClient(cluster.get_tcp_address("node1"), "disk", 90) for _ in range(2)
+        NbdClient(cluster.get_tcp_address("node1"), "disk+job", 90) for _ in range(2)
     )
     first.write_block(0)
     first.send_request(WRITE_ZEROES, 0, 192 * MIB, FLAG_NO_HOLE)

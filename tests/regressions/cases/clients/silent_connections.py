@@ -1,13 +1,14 @@
-"""A TCP connection is closed after 30 s in which its client answers nothing."""
+"""A TCP connection outlasts 40 s in which its client answers nothing, and is closed within 70 s."""
 
 import time
+from pathlib import Path
 
-from cases.writer.migration_faults import start_cluster
+from harness.guests import start_cluster
 from harness.blocks import MIB
 from harness.nbd_client import READ, NbdClient
 from harness.network import set_firewall_rules
 from harness.processes import run_command
-from harness.verdicts import check_promise, register_case
+from harness.verdicts import Skipped, check_promise, register_case, wait_until
 
 ADDRESS = ("127.88.0.4", 10809)
 DROP_RULE = "ip daddr 127.88.0.4 tcp dport 10809 drop"
@@ -20,7 +21,8 @@ def count_server_connections():
 
 @register_case()
 def dead_client_with_unread_reply():
-    """The check allows 2 s for the granularity of the kernel's timers."""
+    if not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists():
+        raise Skipped("TCP_RTO_MAX_MS needs Linux 6.15")
     start_cluster()
     client = NbdClient(ADDRESS, "disk@vm")
     client.write(0, b"1" * 8 * MIB)
@@ -28,14 +30,14 @@ def dead_client_with_unread_reply():
     time.sleep(3)
     set_firewall_rules(DROP_RULE)
     assert count_server_connections() == 1
-    time.sleep(32)
+    wait_until(lambda: not count_server_connections(), 70, 1)
     connection_count = count_server_connections()
-    check_promise(not connection_count, f"after 32 s, {connection_count=}")
+    check_promise(not connection_count, f"after 70 s, {connection_count=}")
 
 
 @register_case("idle", "unacknowledged_reply")
 def outage_ends_just_before_timeout(variant):
-    """An outage of 29.5 s starts at different phases of 8 connections' keepalives."""
+    """An outage of 40 s starts at different phases of 8 connections' keepalives."""
     start_cluster()
     clients = []
     for _ in range(8):
@@ -47,9 +49,9 @@ def outage_ends_just_before_timeout(variant):
         for client in clients:
             client.send_request(READ, 0, 4096)
     set_firewall_rules("ip saddr 127.88.0.4 ip daddr 127.88.0.4 drop")
-    time.sleep(max(0, start_time + 29.5 - time.monotonic()))
+    time.sleep(max(0, start_time + 40 - time.monotonic()))
     set_firewall_rules()
     seconds = time.monotonic() - start_time
-    time.sleep(3)
+    time.sleep(15)
     closed_count = len(clients) - count_server_connections()
     check_promise(not closed_count, f"after {seconds=:.1f}, {closed_count=}")

@@ -241,7 +241,8 @@ impl Generator {
         let mut sessions = Vec::new();
         for endpoint in endpoints {
             let Endpoint { uri, is_read_only, .. } = endpoint;
-            let is_single = uri.is_guest() || !(*is_read_only || uri.has_shared_group(options.reconnect));
+            let is_single =
+                uri.is_guest() || !(*is_read_only || uri.has_shared_group(options.reconnect));
             let session_count = if is_single { 1 } else { connection_count };
             let share = get_weight(endpoint) / total_weight / session_count as f64;
             let seconds = rate.map_or(0.0, |rate| 1.0 / (share * rate));

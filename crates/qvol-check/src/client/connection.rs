@@ -76,11 +76,7 @@ impl<T> Connection<T> {
         }
     }
 
-    pub fn connect(
-        &mut self,
-        registry: &Registry,
-        index: usize,
-    ) -> io::Result<()> {
+    pub fn connect(&mut self, registry: &Registry, index: usize) -> io::Result<()> {
         let socket: OwnedFd = match &self.uri.address {
             Address::Unix(path) => UnixStream::connect(path)?.into(),
             Address::Tcp(address) => {
@@ -168,7 +164,8 @@ impl<T> Connection<T> {
         } else if let Some(socket) = &self.socket
             && self.input.len() >= GREETING_BYTES
         {
-            let answer = wire::answer_greeting(&self.input, self.uri.get_export_name(self.reconnect))?;
+            let answer =
+                wire::answer_greeting(&self.input, self.uri.get_export_name(self.reconnect))?;
             let count = rustix::net::send(socket, &answer, SendFlags::NOSIGNAL)?;
             ensure!(count == answer.len(), "the socket's send buffer cannot hold the handshake");
             self.input.drain(..GREETING_BYTES);

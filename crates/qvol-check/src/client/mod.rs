@@ -95,7 +95,8 @@ impl<T> Client<T> {
         let poll = Poll::new()?;
         let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), TIMER, Interest::READABLE)?;
-        let connections: Vec<_> = uris.into_iter().map(|uri| Connection::new(uri, reconnect)).collect();
+        let connections: Vec<_> =
+            uris.into_iter().map(|uri| Connection::new(uri, reconnect)).collect();
         let now = Instant::now();
         Ok(Self {
             poll,

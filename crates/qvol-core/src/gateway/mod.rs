@@ -279,8 +279,7 @@ impl Gateway {
         client: ClientId,
         tag: Option<String>,
     ) {
-        let (number, has_volume_id) = (ConnectionNumber::default(), selector.id.is_some());
-        let identity = NumberedConnection { client, number, tag, has_volume_id };
+        let identity = NumberedConnection { client, number: ConnectionNumber::default(), tag };
         self.lookups.add_connection(connection, selector, identity);
         self.start_connection_lookup(connection);
     }

@@ -33,9 +33,7 @@ pub(super) enum HandshakeStep {
     /// Waits for a status, because only a controller knows the volume's size.
     Numbered,
     /// A guest waits for the config to record its connection.
-    Admitting {
-        is_reconnection: bool,
-    },
+    Admitting,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -107,10 +105,7 @@ impl Connection {
         let NumberedConnection { client, number, .. } = self.identity;
         let is_disconnect = kind == CloseKind::Disconnected;
         let has_ended = match self.phase {
-            // A guest that has never opened the volume has nothing of it in memory.
-            Phase::Opening { step, .. } => {
-                step == HandshakeStep::Admitting { is_reconnection: false }
-            }
+            Phase::Opening { .. } => false,
             _ if client.is_plain() => kind != CloseKind::Lost || self.phase == Phase::Closing,
             _ => is_disconnect,
         };

@@ -56,10 +56,9 @@ impl Connections {
 
     pub fn remove(&mut self, now: Duration, id: ConnectionId, kind: CloseKind) {
         let Some(connection) = self.connections.remove(&id) else { return };
-        let has_request =
-            connection.is_opening() || (connection.has_sent_write && !connection.has_held_role);
+        let has_claim = connection.has_sent_write && !connection.may_write();
         if let Some(departure) = connection.into_departure(kind) {
-            self.departures.insert(now, departure, has_request);
+            self.departures.insert(now, departure, has_claim);
         }
         self.is_changed = true;
     }
@@ -176,12 +175,10 @@ impl Connections {
         self.is_changed = true;
         let (client, is_superseded) = (&connection.identity.client, refusal == Refusal::Superseded);
         match &mut connection.phase {
-            Phase::Opening { step: step @ HandshakeStep::Admitting { .. }, .. }
-                if is_superseded =>
-            {
+            Phase::Opening { step: step @ HandshakeStep::Admitting, .. } if is_superseded => {
                 *step = HandshakeStep::Draining;
             }
-            Phase::Opening { step: HandshakeStep::Admitting { .. }, .. } => {
+            Phase::Opening { step: HandshakeStep::Admitting, .. } => {
                 view.log_refusal(context, client, &refusal);
                 let message = view.describe_refusal(context, &refusal);
                 context.events.push_back(Event::Refused { connection: id, refusal, message });
@@ -295,13 +292,11 @@ impl Connections {
             let is_finished = match step {
                 HandshakeStep::Numbered if status_at < Some(*since) => false,
                 HandshakeStep::Numbered if identity.client.is_guest() => {
-                    let mut records = writer.list_unfenced_records();
-                    let is_reconnection = records.any(|it| it.client.may_be(&identity.client));
-                    *step = HandshakeStep::Admitting { is_reconnection };
+                    *step = HandshakeStep::Admitting;
                     false
                 }
                 HandshakeStep::Numbered => true,
-                HandshakeStep::Admitting { .. } => writer.has_connection(identity.number),
+                HandshakeStep::Admitting => writer.has_connection(identity.number),
                 HandshakeStep::Draining | HandshakeStep::Numbering { .. } => false,
             };
             if is_finished {
@@ -354,7 +349,7 @@ impl Connections {
                 *has_token = true;
             }
             match phase {
-                Phase::Opening { step: HandshakeStep::Admitting { .. }, .. } => {
+                Phase::Opening { step: HandshakeStep::Admitting, .. } => {
                     report.admissions.push(identity.clone())
                 }
                 Phase::Open(Access::Claim)

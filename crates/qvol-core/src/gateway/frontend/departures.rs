@@ -13,8 +13,8 @@ struct PendingDeparture {
     departure: Departure,
     /// [`LINGER_TIME`] counts from here.
     closed_at: Duration,
-    /// The connection closed with a claim or an admission waiting, which may still commit.
-    has_request: bool,
+    /// The connection closed with a claim waiting, which may still commit.
+    has_claim: bool,
     /// It can take effect at any time now.
     is_reported: bool,
 }
@@ -27,22 +27,17 @@ impl Departures {
         self.0.is_empty()
     }
 
-    pub fn insert(&mut self, now: Duration, mut departure: Departure, mut has_request: bool) {
+    pub fn insert(&mut self, now: Duration, mut departure: Departure, mut has_claim: bool) {
         let is_repeated = |it: &mut PendingDeparture| {
             !it.is_reported
                 && departure.client.is_plain()
                 && it.departure.client == departure.client
         };
         for earlier in Vec::from_iter(self.0.extract_if(.., is_repeated)) {
-            has_request |= earlier.has_request;
+            has_claim |= earlier.has_claim;
             departure.is_writer_disconnect |= earlier.departure.is_writer_disconnect;
         }
-        self.0.push(PendingDeparture {
-            departure,
-            closed_at: now,
-            has_request,
-            is_reported: false,
-        });
+        self.0.push(PendingDeparture { departure, closed_at: now, has_claim, is_reported: false });
     }
 
     /// Returns the clients whose departure has yet to change the config.
@@ -63,10 +58,10 @@ impl Departures {
     }
 
     /// Forgets the departures that have had no effect for [`LINGER_TIME`]. Time without `has_status`
-    /// does not count after a request, which may commit when the outage ends.
+    /// does not count after a claim, which may commit when the outage ends.
     pub fn remove_expired(&mut self, now: Duration, view: RoleView<'_>, has_status: bool) {
         self.0.retain_mut(|pending| {
-            if pending.has_request && !has_status {
+            if pending.has_claim && !has_status {
                 pending.closed_at = now;
             }
             now <= pending.closed_at + LINGER_TIME || view.is_changed_by(&pending.departure)

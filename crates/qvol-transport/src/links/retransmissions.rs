@@ -53,7 +53,7 @@ pub fn is_repeated_until_answered(message: &Message) -> bool {
     matches!(
         message,
         Message::ToReplica(_, PreVote { .. } | Prepare | Configure(_))
-            | Message::ToFrontend(_, ControllerMessage::CheckClients(_))
+            | Message::ToFrontend(_, ControllerMessage::CheckClients { .. })
             | Message::Locate(_)
             | Message::Heartbeat(_)
     )

@@ -83,7 +83,7 @@ impl Gateway {
     }
 
     /// No host can dial a frontend. Any of them may be the controller of a guest that has not reconnected
-    /// since this frontend's restart, and has to ask about that guest within `writer_timeout`.
+    /// since this frontend's restart, and has to ask about that guest.
     fn contact_all_hosts(&mut self) {
         let directory = &self.context.directory;
         let hosts = directory.get_catalog().hosts.clone();

@@ -148,7 +148,8 @@ pub fn create_config(voters: &[Host]) -> VolumeConfig {
         1 << 20,
         voters.iter().map(|host| host.member).collect(),
     );
-    config.writer = Some(Writer { attachment: WRITER, ..Writer::default() });
+    config.writer.grant =
+        Some(Grant { session: WRITER, group: WritingGroup::UnixTools, generation: 0 });
     config
 }
 
@@ -257,7 +258,7 @@ impl Proposer {
             let message = FrontendMessage::Write { number: block, watermark: 0, write, share };
             let epoch = controller.get_epoch();
             let address =
-                SessionAddress { volume: VOLUME, epoch, attachment: WRITER, writer_generation: 0 };
+                SessionAddress { volume: VOLUME, epoch, session: WRITER, writer_generation: 0 };
             controller.handle_frontend_message(context, WRITER.frontend, address, message);
         });
     }

@@ -49,8 +49,6 @@ pub struct NodeConfig {
     #[serde(with = "super::duration")]
     pub failure_timeout: Duration,
     #[serde(with = "super::duration")]
-    pub writer_timeout: Duration,
-    #[serde(with = "super::duration")]
     pub writer_wait: Duration,
     #[serde(with = "super::duration")]
     pub replace_delay: Duration,
@@ -112,7 +110,6 @@ impl Default for NodeConfig {
             capacity: None,
             io_backend: IoBackend::Auto,
             failure_timeout: settings.failure_timeout,
-            writer_timeout: settings.writer_timeout,
             writer_wait: settings.writer_wait,
             replace_delay: settings.replace_delay,
             third_copy_delay: settings.third_copy_delay,
@@ -130,6 +127,11 @@ impl Default for NodeConfig {
 impl NodeConfig {
     /// Checks `table`, and resolves its relative paths against `directory`.
     pub fn from_table(mut table: toml::Table, directory: &Path) -> anyhow::Result<Self> {
+        ensure!(
+            !table.contains_key("writer_timeout"),
+            "`writer_timeout` no longer exists, because silence never moves the writer role; delete \
+             that line, and run `qvol volume handover` after a writer's host has failed"
+        );
         if directory == Path::new(super::SYSTEM_DIRECTORY) {
             table.entry("state_directory").or_insert(SYSTEM_STATE_DIRECTORY.into());
         }
@@ -151,7 +153,6 @@ impl NodeConfig {
         const MAX_TIMEOUT: Duration = Duration::from_secs(3650 * 86_400);
         for (key, value) in [
             ("failure_timeout", self.failure_timeout),
-            ("writer_timeout", self.writer_timeout),
             ("writer_wait", self.writer_wait),
             ("replace_delay", self.replace_delay),
         ] {
@@ -216,7 +217,6 @@ impl NodeConfig {
     pub fn get_settings(&self) -> Settings {
         Settings {
             failure_timeout: self.failure_timeout,
-            writer_timeout: self.writer_timeout,
             writer_wait: self.writer_wait,
             replace_delay: self.replace_delay,
             third_copy_delay: self.third_copy_delay,

@@ -168,8 +168,14 @@ impl WriterRole {
                 && sessions.get_report(session).is_none_or(|report| is_recorded(session, report))
         };
         for (session, token, number) in self.numbering.issue_numbers(is_ready) {
-            let message = ControllerMessage::Numbered { token, number };
-            sessions.send_message(context, group, session, message);
+            // An expired session's report does not show which tools need a record.
+            if sessions
+                .get_report(session)
+                .is_some_and(|it| it.unnumbered_connections.contains(&token))
+            {
+                let message = ControllerMessage::Numbered { token, number };
+                sessions.send_message(context, group, session, message);
+            }
         }
     }
 

@@ -175,11 +175,11 @@ fn build_data_message(number: u64, payload_bytes: usize) -> Message {
 }
 
 fn wrap_payload(number: u64, bytes: Bytes) -> Message {
-    let attachment = SessionId { frontend: NodeId(1), incarnation: Incarnation(2), counter: 3 };
+    let session = SessionId { frontend: NodeId(1), incarnation: Incarnation(2), counter: 3 };
     let address = SessionAddress {
         volume: VolumeId(4),
         epoch: Epoch::default(),
-        attachment,
+        session,
         writer_generation: 0,
     };
     let write = Write::Patch(qvol_core::Patch::new(0, bytes));

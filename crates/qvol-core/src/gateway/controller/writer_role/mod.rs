@@ -121,11 +121,13 @@ impl WriterRole {
                 && [answer.machine, MachineId::default()].contains(&record.machine)
         };
         let has_ended = |record: &ClientRecord| match find_state(record) {
-            Some(ClientState::Exited | ClientState::OtherBoot) if is_own(record) => true,
+            Some(ClientState::OtherBoot) => is_own(record),
             // The kernel's NBD client keeps the socket of a tool that has exited, and only that
             // tool's own frontend sees the socket.
             Some(ClientState::Exited) => {
-                record.client.is_guest() && sessions.find_live_client(context.now, record).is_none()
+                record.session.frontend == frontend
+                    || (record.client.is_guest()
+                        && sessions.find_live_client(context.now, record).is_none())
             }
             _ => false,
         };

@@ -177,8 +177,6 @@ pub struct VolumeReport {
     pub migration_blockers: Vec<String>,
     /// A TCP client at this address has recently written through several connections without a `+TAG`.
     pub untagged_writer: Option<String>,
-    /// The volume was recovered, and takes writes only through export names with its id.
-    pub requires_volume_id: bool,
     pub replicas: Vec<ReplicaReport>,
     /// The hosts of former members that may hold the only intact copy of a block.
     #[serde(default)]

@@ -194,7 +194,6 @@ impl Survey {
             successor: writer.successor.as_ref().map(|it| describe_successor(self, it)),
             migration_blockers: format_clients(list_migration_blockers(writer)),
             untagged_writer: controller.and_then(|it| it.untagged_writer).map(|it| it.to_string()),
-            requires_volume_id: writer.requires_volume_id,
             replicas,
             retained_nodes: config
                 .retained
@@ -324,7 +323,6 @@ impl Survey {
             successor: None,
             migration_blockers: Vec::new(),
             untagged_writer: None,
-            requires_volume_id: false,
             replicas: replicas.collect(),
             retained_nodes: Vec::new(),
             is_moving: false,

@@ -165,6 +165,10 @@ class Cluster:
         result = run_command(*self.build_command(command, via), "--json", check=False)
         return json.loads(result.stdout or "{}")
 
+    def read_json(self, command):
+        """Like `query_json`, but the command must succeed."""
+        return json.loads(self.run_cli(f"{command} --json").stdout)
+
     def connect_api(self, name, credentials_directory=None, timeout=120):
         directory = credentials_directory or self.directory / "credentials/admin"
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

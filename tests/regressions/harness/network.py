@@ -26,7 +26,7 @@ def set_firewall_rules(*rules, hook="input"):
 def restart_with_own_group(cluster, name):
     """Returns the node's new group id, by which a rule matches its outgoing packets."""
     group_id = FIRST_GROUP_ID + list(cluster.nodes).index(name)
-    cluster.nodes[name].command_prefix = (
+    cluster.nodes[name].command_prefix += (
         "setpriv",
         "--regid",
         group_id,
@@ -42,18 +42,21 @@ def format_ports(addresses):
     )
 
 
-def isolate_node(cluster, name, group_id, other_addresses=()):
-    """Drops the node's peer traffic in both directions, and its traffic to `other_addresses`."""
+def list_isolation_rules(cluster, name, group_id, other_addresses=()):
+    """They drop the node's peer traffic in both directions, and its traffic to `other_addresses`."""
     ports = format_ports(
         [*(node.peer_address for node in cluster.nodes.values()), *other_addresses]
     )
     own_port = parse_address(cluster.nodes[name].peer_address)[1]
-    set_firewall_rules(
+    return [
         f"meta skgid {group_id} tcp dport {ports} drop",
         f"tcp dport {own_port} drop",
         f"tcp sport {own_port} drop",
-        hook="output",
-    )
+    ]
+
+
+def isolate_node(*arguments, **options):
+    set_firewall_rules(*list_isolation_rules(*arguments, **options), hook="output")
 
 
 def limit_egress_rates(group_ids, rate):
@@ -88,6 +91,9 @@ class ProxiedConnection:
                 target.sendall(data)
         self.is_forwarding.wait()
         time.sleep(self.close_delay)
+        self.close_sockets()
+
+    def close_sockets(self):
         self.is_closed = True
         for endpoint in self.sockets:
             with contextlib.suppress(OSError):
@@ -115,6 +121,10 @@ class Proxy:
             self.connections = [*self.list_open_connections(), connection]
             for direction in (0, 1):
                 start_thread(connection.forward_bytes, direction)
+
+    def close_connections(self):
+        for connection in self.connections:
+            connection.close_sockets()
 
     def list_open_connections(self):
         return [

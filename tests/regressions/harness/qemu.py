@@ -15,7 +15,7 @@ class Qemu:
     """A virtual machine without a guest system. The monitor's qemu-io command issues its I/O."""
 
     def __init__(self, disk_arguments, extra_arguments=("-S",)):
-        directory = create_directory()
+        directory, self.disk_arguments = create_directory(), disk_arguments
         self.log_name = f"qemu-{directory.name}"
         device = next(argument for argument in disk_arguments if "werror=" in argument)
         device_id = re.search(r"\bid=([^,]+)", device)[1]
@@ -106,6 +106,7 @@ class QemuIo:
     """An interactive qemu-io on the -blockdev value among `disk_arguments`."""
 
     def __init__(self, disk_arguments):
+        self.disk_arguments = disk_arguments
         pipes = {
             "stdin": subprocess.PIPE,
             "stdout": subprocess.PIPE,
@@ -130,5 +131,14 @@ class QemuIo:
         return output.decode().splitlines()[0]
 
     def run_io(self, command, timeout=30):
-        self.process.stdin.write(command.encode() + b"\n")
+        """Takes the commands of `Qemu.run_io` too, and waits for their reply."""
+        self.process.stdin.write(command.removeprefix("aio_").encode() + b"\n")
         return self.read_output(timeout)
+
+    def quit_process(self):
+        self.process.stdin.close()
+        self.process.wait(30)
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()

@@ -5,7 +5,14 @@ import time
 import nbd
 from harness.blocks import MIB
 from harness.dev_cluster import DevCluster
-from harness.nbd_client import DISCONNECT, FLAG_NO_HOLE, WRITE, WRITE_ZEROES, HandshakeRefused, NbdClient
+from harness.nbd_client import (
+    DISCONNECT,
+    FLAG_NO_HOLE,
+    WRITE,
+    WRITE_ZEROES,
+    HandshakeRefused,
+    NbdClient,
+)
 from harness.processes import start_thread
 from harness.qemu import Qemu, is_successful
 from harness.verdicts import check_promise, register_case, wait_until

@@ -2,8 +2,8 @@
 
 import time
 
-from harness.guests import start_cluster
 from harness.blocks import MIB
+from harness.guests import start_cluster
 from harness.nbd_client import READ, NbdClient
 from harness.network import set_firewall_rules
 from harness.verdicts import check_promise, register_case

@@ -3,8 +3,8 @@
 import time
 from pathlib import Path
 
-from harness.guests import start_cluster
 from harness.blocks import MIB
+from harness.guests import start_cluster
 from harness.nbd_client import READ, NbdClient
 from harness.network import set_firewall_rules
 from harness.processes import run_command

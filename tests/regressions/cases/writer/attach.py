@@ -3,15 +3,19 @@
 import re
 import time
 
+from harness.blocks import MIB
 from harness.dev_cluster import DevCluster
+from harness.guests import get_export
+from harness.nbd_client import NbdClient
 from harness.processes import run_command
 from harness.qemu import Qemu, is_successful
 from harness.verdicts import check_promise, register_case, require_condition
 
 
-def start_guest(cluster, frontend, client_id, extra_arguments=("-S",)):
+def start_guest(cluster, frontend, command="uri disk", extra_arguments=("-S",)):
+    """`qvol volume COMMAND` prints its options."""
     path, process = cluster.start_frontend(frontend, "--volume", "disk")
-    arguments = cluster.get_qemu_arguments(f"--socket {path} --client-id {client_id}")
+    arguments = cluster.read_json(f"volume {command} --socket {path}")["qemu_arguments"]
     arguments = [
         re.sub(r",(reconnect-delay|open-timeout)=\d+", "", it) for it in arguments
     ]
@@ -42,10 +46,11 @@ def check_guest(guest):
 @register_case()
 def killed_migration_source():
     cluster = start_cluster()
-    source, _ = start_guest(cluster, "old", "guest", [])
+    source, _ = start_guest(cluster, "old", extra_arguments=[])
     source.complete_io("aio_write -P 1 1M 4k")
     uri = f"unix:{cluster.directory}/migration.sock"
-    destination, _ = start_guest(cluster, "new", "guest", ["-incoming", uri])
+    command = f"migrate disk --from {get_export(source.disk_arguments)}"
+    destination, _ = start_guest(cluster, "new", command, ["-incoming", uri])
     source.execute_command("migrate", uri=uri)
     require_condition(
         lambda: destination.execute_command("query-status")["running"],
@@ -59,22 +64,21 @@ def killed_migration_source():
 @register_case()
 def restart_with_other_socket():
     cluster = start_cluster()
-    old, frontend = start_guest(cluster, "old", "guest")
+    old, frontend = start_guest(cluster, "old")
     old.complete_io("aio_write -P 1 1M 4k")
     frontend.kill()
     frontend.wait()
     old.kill_process()
-    check_guest(start_guest(cluster, "new", "guest")[0])
+    check_guest(start_guest(cluster, "new")[0])
 
 
 @register_case()
 def unfence_before_first_write():
     cluster = start_cluster()
-    old = Qemu(cluster.get_qemu_arguments("--node node1 --tcp"))
-    old.complete_io("aio_write -P 1 1M 4k")
-    old.kill_process()
-    cluster.run_cli("volume handover disk")
-    new, _ = start_guest(cluster, "new", "new-guest")
+    old = NbdClient(cluster.get_tcp_address("node1"), "disk@tool")
+    old.write(MIB, b"\1" * 4096)
+    old.close()
+    new, _ = start_guest(cluster, "new", "handover disk")
     run_command(
         *cluster.build_command("volume unfence disk"),
         *cluster.show_volume()["fenced_clients"],
@@ -83,14 +87,7 @@ def unfence_before_first_write():
 
 
 @register_case()
-def handover_to_connected_guest():
+def handover_beside_connected_guest():
     cluster = start_cluster()
-    start_guest(cluster, "old", "old-guest")[0].complete_io("aio_write -P 1 1M 4k")
-    new, _ = start_guest(cluster, "new", "new-guest")
-    client = next(
-        it
-        for it in cluster.show_volume()["connected_clients"]
-        if it.startswith("new-guest")
-    )
-    run_command(*cluster.build_command("volume handover disk --client"), client)
-    check_guest(new)
+    start_guest(cluster, "old")[0].complete_io("aio_write -P 1 1M 4k")
+    check_guest(start_guest(cluster, "new", "handover disk")[0])

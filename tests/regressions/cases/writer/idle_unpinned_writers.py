@@ -16,7 +16,7 @@ def write_beside_idle_guest_after_restart(variant):
     options += f",server.type=unix,server.path={cluster.nodes['node1'].nbd_socket}"
     predecessor = QemuIo(["-blockdev", options])
     assert is_successful(predecessor.run_io("write 0 4k"))
-    predecessor.process.kill()
+    predecessor.kill_process()
     guest = QemuIo(["-blockdev", options])
     assert is_successful(guest.run_io("write 0 4k"))
     cluster.restart_nodes("node1")
@@ -27,6 +27,9 @@ def write_beside_idle_guest_after_restart(variant):
         f"another client's write gave {outcome}, and the guest's {output!r}",
     )
     cluster.restart_nodes("node1")
-    guest.process.kill()
+    guest.kill_process()
+    if variant == "client_id":
+        # The process may have been a proxy, so its exit proves nothing.
+        cluster.run_cli("volume handover disk")
     outcome = cluster.try_write_block("node2", "disk@other")
     check_promise(outcome == "done", f"a write after the guest's exit gave {outcome}")

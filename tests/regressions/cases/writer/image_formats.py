@@ -1,16 +1,20 @@
-"""Migrations of guests that keep an image format inside their volume."""
+"""A guest that stops during its migration, with or without an image format inside its volume."""
 
+import itertools
 import time
 
-from cases.writer.migration_faults import (
+from harness.guests import (
     INCOMING,
+    check_io,
+    check_refusal,
+    declare_migration,
     get_arguments,
-    log_clients,
+    get_export,
     start_cluster,
 )
 from harness.processes import run_command
-from harness.qemu import Qemu, is_successful
-from harness.verdicts import check_promise, register_case
+from harness.qemu import Qemu
+from harness.verdicts import register_case
 
 
 def add_format_layer(arguments, image_format):
@@ -34,24 +38,30 @@ def create_image(cluster, image_format):
     run_command("nbdcopy", path, cluster.get_uri("node1"))
 
 
-@register_case("qcow2", "luks", "raw")
-def guest_exits_while_destination_opens_image(image_format):
-    """As fence_timing.guest_exits_while_destination_starts. `raw` is the control."""
+@register_case(
+    *map(".".join, itertools.product(("qcow2", "luks", "raw"), ("exit", "cancel")))
+)
+def guest_restarts_beside_unused_destination(variant):
+    """The destination may hold the guest, so a restart needs its exit or an earlier cancellation.
+
+    `--preconfig` holds it between its handshake and its first read, as memory preallocation does.
+    """
+    image_format, remedy = variant.split(".")
     cluster = start_cluster()
     create_image(cluster, image_format)
-
-    def start_guest(node, *arguments):
-        disk = add_format_layer(get_arguments(cluster, node, "unix"), image_format)
-        return Qemu(disk, arguments)
-
-    guest = start_guest("node1")
-    guest.complete_io("aio_write 1M 4k")
-    unused = start_guest("node2", *INCOMING, "--preconfig")
+    arguments = add_format_layer(get_arguments(cluster, "node1", "unix"), image_format)
+    guest = Qemu(arguments, ())
+    check_io(guest, "aio_write -P 1 1M 4k")
+    declared_arguments = declare_migration(cluster, guest, "node2", "unix")
+    unused = Qemu(
+        add_format_layer(declared_arguments, image_format), [*INCOMING, "--preconfig"]
+    )
+    if remedy == "cancel":
+        cluster.run_cli("volume migrate disk --cancel")
     guest.quit_process()
-    time.sleep(0.5)
-    unused.execute_command("x-exit-preconfig")
-    time.sleep(1)
-    guest = start_guest("node1")
-    log_clients(cluster)
-    output = guest.run_io("aio_write -P 3 1M 4k")
-    check_promise(is_successful(output), f"the restarted guest's write gave {output!r}")
+    if remedy == "exit":
+        unused.execute_command("x-exit-preconfig")
+        time.sleep(1)
+        check_refusal(cluster, "node1", "unix", get_export(arguments))
+        unused.kill_process()
+    check_io(Qemu(arguments, ()), "aio_read -P 1 1M 4k", "aio_write 1M 4k")

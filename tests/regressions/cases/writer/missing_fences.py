@@ -1,25 +1,13 @@
-"""Clients whose fence or record is missing from the config, or is only conditional."""
+"""Clients that the config could lose track of."""
 
 import os
 import signal
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-from cases.writer.migration_faults import (
-    displace_unreachable_guest,
-    migrate_guest,
-    read_first_byte,
-    start_cluster,
-)
-from cases.writer.unrecorded_targets import (
-    displace_migrating_guest,
-    flush_disk,
-    reset_node2_connections,
-)
 from harness.dev_cluster import DevCluster
+from harness.guests import start_cluster
 from harness.nbd_client import NbdClient
-from harness.network import set_firewall_rules
 from harness.verdicts import check_promise, register_case
 
 
@@ -41,22 +29,20 @@ class KernelNbdClient(NbdClient):
 
 
 @register_case("exited", "control")
-def kernel_client_is_displaced(variant):
+def kernel_client_keeps_role(variant):
     """A rival writes while the client's node is paused. In the control, the connecting process runs."""
     cluster = start_cluster()
     client_class = KernelNbdClient if variant == "exited" else NbdClient
     client = client_class(cluster.nodes["node4"].nbd_socket, "disk")
     client.write_block(0, "old")
     cluster.signal_nodes(signal.SIGSTOP, "node4")
-    cluster.write_block("node1", "new", "disk@other")
+    outcomes = [cluster.try_write_block("node1", "disk@other")]
     cluster.signal_nodes(signal.SIGCONT, "node4")
     time.sleep(3)
-    outcome = client.try_write_block(0, "old")
-    label = cluster.try_read_label("node1")
-    fences = cluster.show_volume()["fenced_clients"]
+    outcomes += [cluster.try_read_label("node1"), client.try_write_block(0)]
     check_promise(
-        outcome == "EPERM" and label == "new" and fences,
-        f"{outcome=}, {label=}, {fences=}",
+        outcomes == ["EPERM", "old", "done"],
+        f"the rival's write, a read and the client's write gave {outcomes}",
     )
 
 
@@ -99,29 +85,3 @@ def delete_after_new_readers_node_pauses(variant):
     result = cluster.try_cli("volume delete disk", via="node1")
     assert result.returncode != 2, f"usage error: {result.text}"
     check_promise(result.returncode != 0, f"the delete said {result.text!r}")
-
-
-@register_case("before_fence", "after_fence")
-def reset_destination_writes_beside_stopped_node(reset_time):
-    """After the partition, the fenced guest reconnects and writes while its successor's node is stopped."""
-    cluster = start_cluster()
-    if reset_time == "before_fence":
-        guest, successor = displace_migrating_guest(cluster, "reset")
-    else:
-        source, successor = displace_unreachable_guest(cluster, "tcp", "vm")
-        guest = migrate_guest(cluster, source, "node2", "tcp")
-        flush_disk(guest)
-        reset_node2_connections()
-        time.sleep(2)
-        set_firewall_rules()
-        time.sleep(10)
-    cluster.stop_nodes("node1")
-    write = ThreadPoolExecutor().submit(guest.run_io, "aio_write -P 3 1M 4k")
-    time.sleep(5)
-    cluster.start_nodes("node1")
-    output, first_byte = write.result(), read_first_byte(cluster)
-    check_promise(
-        "not permitted" in output and first_byte == 2,
-        f"the fenced guest's write gave {output!r}, {first_byte=} (expected 2)",
-    )
-    successor.complete_io("aio_write 2M 4k")

@@ -1,13 +1,25 @@
-"""The writer role ends with its client, and a handover gives it to the client that the operator means."""
+"""The writer role ends with its client, when that is proven, and otherwise with a handover."""
 
-import signal
 import time
 
 from harness.blocks import build_blocks, count_wrong_blocks
 from harness.dev_cluster import DevCluster
+from harness.guests import (
+    SHORT_WRITER_WAIT,
+    change_boot_id,
+    check_io,
+    check_refusal,
+    get_arguments,
+    get_export,
+    get_host,
+    migrate_guest,
+    start_cluster,
+    start_guest,
+)
 from harness.nbd_client import NbdClient
+from harness.network import set_firewall_rules
 from harness.processes import run_command, start_process
-from harness.qemu import Qemu, QemuIo, is_successful
+from harness.qemu import Qemu, is_successful
 from harness.verdicts import check_promise, register_case
 
 
@@ -96,55 +108,38 @@ def frontend_stopped_after_clean_disconnect():
         )
 
 
-def start_guest(cluster, node):
-    return QemuIo(cluster.get_qemu_arguments(f"--node {node}"))
-
-
-@register_case()
-def handover_to_node_of_idle_guest():
-    """A client of another node already waits. The chosen node's guest writes 3 s after the command."""
-    cluster = DevCluster()
-    cluster.create_volume()
-    old, chosen, other = (start_guest(cluster, name) for name in cluster.nodes)
-    assert is_successful(old.run_io("write 0 4k"))
-    assert other.run_io("write 0 4k", 1) == "timeout"
-    cluster.run_cli("volume handover disk --to node2")
-    time.sleep(3)
-    output = chosen.run_io("write 0 4k")
-    check_promise(is_successful(output), f"the write of node2's guest gave {output!r}")
-
-
-@register_case()
-def handover_to_node_with_fenced_guest():
-    """The runbook advises the command for a new guest whose write waits on that node."""
-    cluster = DevCluster(4)
-    cluster.create_volume()
-    old, successor = start_guest(cluster, "node4"), start_guest(cluster, "node1")
-    assert is_successful(old.run_io("write 0 4k"))
-    cluster.signal_nodes(signal.SIGSTOP, "node4")
-    assert is_successful(successor.run_io("write 0 4k"))
-    cluster.signal_nodes(signal.SIGCONT, "node4")
-    time.sleep(2)
-    new = start_guest(cluster, "node4")
-    assert new.run_io("write 0 4k", 12) == "timeout"
-    cluster.try_cli("volume handover disk --to node4")
-    output = old.run_io("write 0 4k")
-    check_promise(
-        "not permitted" in output, f"the fenced guest's write gave {output!r}"
-    )
-
-
-@register_case()
-def tcp_writer_dies_during_node_restart():
-    """The guest exits after its node's clean stop, and before its next request."""
-    cluster = DevCluster()
-    cluster.create_volume()
-    guest = NbdClient(cluster.get_tcp_address("node1"), "disk@guest")
-    guest.write_block(0)
-    cluster.restart_nodes("node1")
-    guest.close()
+@register_case("node_restart", "power_loss", "kill")
+def dead_tcp_guest_keeps_role_until_handover(cause):
+    """Nothing proves its exit. With `node_restart` it exits before its next request."""
+    cluster = start_cluster(4, SHORT_WRITER_WAIT)
+    guest = start_guest(cluster, "node4", "tcp")
+    check_io(guest, "aio_write -P 1 0 4k")
+    if cause == "node_restart":
+        cluster.restart_nodes("node4")
+    elif cause == "power_loss":
+        set_firewall_rules(f"ip saddr {get_host('node4')} drop")
+    guest.kill_process()
     time.sleep(5)
-    outcome = cluster.try_write_block("node2", "disk@successor")
-    check_promise(
-        outcome == "done", f"the write of a guest with another ID gave {outcome}"
-    )
+    check_refusal(cluster, "node2", "tcp", get_export(guest.disk_arguments))
+    guest = Qemu(get_arguments(cluster, "node2", "tcp", "handover disk"), ())
+    check_io(guest, "aio_read -P 1 0 4k", "aio_write 0 4k")
+
+
+@register_case("reboot", "handover")
+def guest_restarts_after_host_crash(remedy):
+    """The guest has migrated to node4, and starts from its first options. It then migrates again."""
+    cluster = start_cluster(4, SHORT_WRITER_WAIT)
+    change_boot_id(cluster, "node4")
+    cluster.restart_nodes("node4")
+    arguments = get_arguments(cluster, "node1", "unix")
+    guest = migrate_guest(cluster, Qemu(arguments, ()), "node4", "unix")
+    check_io(guest, "aio_write -P 1 0 4k")
+    cluster.kill_nodes("node4")
+    guest.kill_process()
+    check_refusal(cluster, "node1", "unix", get_export(arguments), "volume handover")
+    if remedy == "handover":
+        arguments = get_arguments(cluster, "node1", "unix", "handover disk")
+    change_boot_id(cluster, "node4")
+    cluster.start_nodes("node4")
+    guest = migrate_guest(cluster, Qemu(arguments, ()), "node4", "unix")
+    check_io(guest, "aio_read -P 1 0 4k", "aio_write 0 4k")

@@ -7,9 +7,12 @@ from harness.qemu import Qemu
 from harness.verdicts import check_promise, log_message, register_case
 
 
-@register_case("plain", "client_id", "handover", "control")
+@register_case("plain", "client_id", "control")
 def write_after_hot_unplug(variant):
-    """QEMU removes an idle data disk while its node is down. The control removes it before."""
+    """QEMU removes an idle data disk while its node is down. The control removes it before.
+
+    The disk then looks idle, so it keeps the role until a handover.
+    """
     cluster = DevCluster(3, {"writer_wait": "8s"})
     cluster.create_volume()
     cluster.create_volume("root")
@@ -31,7 +34,9 @@ def write_after_hot_unplug(variant):
         cluster.stop_nodes("node1")
     cluster.start_nodes("node1")
     time.sleep(5)
-    if variant == "handover":
+    if variant != "control":
+        outcome = cluster.try_write_block("node2", "disk@other")
+        check_promise(outcome == "EPERM", f"a write before the handover gave {outcome}")
         cluster.run_cli("volume handover disk")
     outcome = cluster.try_write_block("node2", "disk@other")
     log_message(cluster.run_cli("volume show disk").stdout)

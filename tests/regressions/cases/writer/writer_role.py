@@ -5,9 +5,22 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness.blocks import build_block
+from harness.blocks import MIB, build_block
 from harness.dev_cluster import DevCluster
-from harness.nbd_client import WRITE, NbdClient
+from harness.guests import (
+    SHORT_WRITER_WAIT,
+    TRANSPORTS,
+    check_io,
+    check_refusal,
+    check_write_fails,
+    get_arguments,
+    get_export,
+    get_host,
+    start_cluster,
+    start_guest,
+)
+from harness.nbd_client import READ, WRITE, NbdClient
+from harness.network import set_firewall_rules
 from harness.processes import run_command
 from harness.qemu import Qemu, QemuIo, is_successful
 from harness.verdicts import check_promise, register_case, wait_until
@@ -107,21 +120,14 @@ def reader_on_paused_node():
     assert guest.read_label(0) == "data"
 
 
-@register_case()
-def two_tcp_guests_with_one_identity():
-    cluster = DevCluster()
-    cluster.create_volume()
-    arguments = cluster.get_qemu_arguments("--node node1 --tcp")
-    first = QemuIo(arguments)
-    assert is_successful(first.run_io("write 0 4k"))
-    second = QemuIo(arguments)
-    is_shared = all(
-        is_successful(guest.run_io("write 0 4k")) for guest in [second, first] * 5
-    )
-    check_promise(
-        not is_shared,
-        f"ten alternating writes of two processes all succeeded: {is_shared}",
-    )
+@register_case(*TRANSPORTS)
+def second_start_on_same_node(transport):
+    """The first guest is idle. Over TCP both have one address."""
+    cluster = start_cluster()
+    first = QemuIo(get_arguments(cluster, "node1", transport))
+    check_io(first, "write -P 1 0 4k")
+    check_refusal(cluster, "node1", transport, get_export(first.disk_arguments))
+    check_io(first, "read -P 1 0 4k", "write 0 4k")
 
 
 @register_case()
@@ -135,7 +141,9 @@ def tool_with_options_of_tcp_guest():
     cluster.kill_nodes("node1")
     cluster.start_nodes("node1")
     assert is_successful(guest.run_io("read -P 1 0 4k"))
-    run_command("qemu-img", "info", "--image-opts", arguments[1])
+    options = arguments[1].replace("open-timeout=30", "open-timeout=0")
+    result = run_command("qemu-img", "info", "--image-opts", options, check=False)
+    check_promise("in use" in result.text, f"qemu-img info gave {result.text!r}")
     time.sleep(3)
     outcome = cluster.try_write_block("node2", "disk@rival")
     check_promise(
@@ -161,32 +169,22 @@ def disconnected_rival():
 
 @register_case()
 def disconnect_after_handover():
-    """The client that `handover --client` named quits without a write, and starts again later."""
-    cluster = DevCluster()
-    cluster.create_volume()
-    arguments = cluster.get_qemu_arguments("--tcp")
-    guest = Qemu(arguments)
-    [client] = cluster.show_volume()["connected_clients"]
-    run_command(*cluster.build_command("volume handover disk --client"), client)
-    guest.quit_process()
-    time.sleep(4)
+    """The guest with the handover's options quits without a write, and starts again later."""
+    cluster = start_cluster()
+    arguments = get_arguments(cluster, "node1", "tcp", "handover disk")
+    Qemu(arguments).quit_process()
     cluster.write_block("node1")
-    output = QemuIo(arguments).run_io("read 0 4k")
-    check_promise(
-        is_successful(output), f"the restarted guest's first read gave {output!r}"
-    )
+    check_io(QemuIo(arguments), "read 0 4k", "write 0 4k")
 
 
 @register_case()
 def lost_clients_without_id():
-    """256 writing TCP clients lose their connections."""
+    """256 writing TCP clients with one tag lose their connections, and their job starts again."""
     cluster = DevCluster()
     cluster.create_volume()
 
     def connect_and_write(index):
-        client = NbdClient(
-            cluster.get_tcp_address("node1"), "disk", source_host=f"127.77.{index}.1"
-        )
+        client = NbdClient(cluster.get_tcp_address("node1"), "disk+first")
         client.write_block(index)
         return client
 
@@ -195,14 +193,18 @@ def lost_clients_without_id():
     for client in clients:
         client.close()
     cluster.start_nodes("node1")
-    time.sleep(10)
-    outcome = cluster.try_write_block("node1", timeout=60)
-    check_promise(outcome == "done", f"10 s later, a new client's write gave {outcome}")
+    with NbdClient(cluster.get_tcp_address("node1"), "disk+second") as client:
+        outcomes = [client.try_write_block(0)]
+    outcomes.append(cluster.try_write_block("node2"))
+    check_promise(
+        outcomes == ["done", "done"],
+        f"the writes of the restarted job, and then of another client, gave {outcomes}",
+    )
 
 
 @register_case()
 def dead_writer_beside_restarting_controller():
-    """The controller's node restarts every 2 s."""
+    """The controller's node restarts every 2 s, during a handover and the next write."""
     cluster = DevCluster()
     cluster.create_volume()
     first = NbdClient(cluster.get_tcp_address("node1"), "disk@first")
@@ -211,9 +213,12 @@ def dead_writer_beside_restarting_controller():
     first.close()
     cluster.kill_nodes("node1")
     start_time = time.monotonic()
-    future = ThreadPoolExecutor().submit(
-        cluster.try_write_block, "node2", "disk@second"
-    )
+
+    def replace_writer():
+        cluster.retry_cli("volume handover disk --node node2")
+        return cluster.try_write_block("node2", "disk@second")
+
+    future = ThreadPoolExecutor().submit(replace_writer)
     while not future.done():
         cluster.kill_nodes("node1")
         cluster.start_nodes("node1")
@@ -225,22 +230,34 @@ def dead_writer_beside_restarting_controller():
     )
 
 
-@register_case("other_identity", "same_identity")
+@register_case("other_id", "other_address")
 def idle_tcp_guest_after_node_crash(variant):
-    cluster = DevCluster()
-    cluster.create_volume()
-    arguments = cluster.get_qemu_arguments("--node node1 --tcp")
-    guest = QemuIo(arguments)
-    assert is_successful(guest.run_io("write 0 4k"))
+    cluster = start_cluster()
+    guest = QemuIo(get_arguments(cluster, "node1", "tcp"))
+    check_io(guest, "write -P 1 0 4k")
     cluster.kill_nodes("node1")
     cluster.start_nodes("node1")
-    if variant == "other_identity":
-        arguments = cluster.get_qemu_arguments("--node node1 --tcp")
-    output = QemuIo(arguments).run_io("write 0 4k")
-    check_promise(
-        not is_successful(output),
-        f"a second process's write beside the running guest gave {output!r}",
-    )
+    export = get_export(guest.disk_arguments)
+    if variant == "other_id":
+        check_refusal(cluster, "node1", "tcp", f"{export}-other", "another guest")
+    else:
+        check_refusal(cluster, "node2", "tcp", export)
+    check_io(guest, "read -P 1 0 4k", "write 0 4k")
+
+
+@register_case()
+def second_start_at_address_of_disconnected_tcp_guest():
+    """The server cannot tell this from a reconnection. The two must still not write in turn."""
+    cluster = start_cluster()
+    arguments = get_arguments(cluster, "node1", "tcp")
+    first = QemuIo(arguments)
+    check_io(first, "write -P 1 0 4k")
+    cluster.kill_nodes("node1")
+    cluster.start_nodes("node1")
+    second = QemuIo(arguments)
+    check_io(second, "write -P 2 0 4k")
+    check_write_fails(first)
+    check_io(second, "read -P 2 0 4k", "write 0 4k")
 
 
 @register_case()
@@ -252,12 +269,14 @@ def idle_tcp_guest_outlasts_old_connection_in_kernel():
     guest = Qemu(cluster.get_qemu_arguments("--node node1 --tcp"))
     guest.complete_io("aio_write 0 4k")
     cluster.restart_nodes("node1")
+    time.sleep(8)
     outcomes = [cluster.try_write_block("node2", "disk@rival")]
     guest.kill_process()
+    cluster.run_cli("volume handover disk")
     outcomes.append(cluster.try_write_block("node2", "disk@rival"))
     check_promise(
         outcomes == ["EPERM", "done"],
-        f"a rival's writes before and after the guest's death gave {outcomes}",
+        f"a rival's writes before and after the handover gave {outcomes}",
     )
 
 
@@ -281,35 +300,57 @@ def idle_tcp_guest_without_saved_connections():
     )
 
 
-@register_case()
-def second_guest_with_same_options_on_other_node():
-    cluster = DevCluster()
-    cluster.create_volume()
-    first, second = (
-        QemuIo(cluster.get_qemu_arguments(f"--node {name} --client-id vm"))
-        for name in ("node1", "node2")
-    )
-    assert is_successful(first.run_io("write 0 4k"))
+@register_case(*TRANSPORTS)
+def second_start_on_other_node(transport):
+    """The first guest is idle. Over TCP the second has another address."""
+    cluster = start_cluster()
+    first = QemuIo(get_arguments(cluster, "node1", transport))
+    check_io(first, "write -P 1 0 4k")
     time.sleep(1)
-    output = second.run_io("write 0 4k")
+    check_refusal(cluster, "node2", transport, get_export(first.disk_arguments))
+    check_io(first, "read -P 1 0 4k", "write 0 4k")
+
+
+@register_case("pause", "packet_loss", "outage")
+def silent_guest_keeps_role(fault):
+    """The TCP guest has unread replies. A rival and a second start try during the fault."""
+    cluster = start_cluster(4, SHORT_WRITER_WAIT)
+    export = cluster.query_json("volume uri disk")["guest_export"]
+    guest = NbdClient(cluster.get_tcp_address("node4"), export)
+    guest.write(0, b"1" * 4 * MIB)
+    guest.send_request(READ, 0, 4 * MIB)
+    match = f"ip saddr {get_host('node4')} ip daddr {get_host('node4')}"
+    if fault == "pause":
+        cluster.signal_nodes(signal.SIGSTOP, "node4")
+    else:
+        share = "numgen random mod 10 0" * (fault == "packet_loss")
+        set_firewall_rules(f"{match} {share} drop")
+    time.sleep(5)
+    outcomes = [cluster.try_write_block("node2", "disk@rival")]
+    check_refusal(cluster, "node1", "tcp", export)
+    cluster.signal_nodes(signal.SIGCONT, "node4")
+    set_firewall_rules()
+    outcomes.append(guest.try_write_block(0))
     check_promise(
-        not is_successful(output),
-        f"the second guest's write beside the idle first gave {output!r}",
+        outcomes == ["EPERM", "done"],
+        f"the rival's write and the guest's gave {outcomes}",
     )
 
 
 @register_case()
-def second_tcp_guest_at_other_address():
-    cluster = DevCluster()
-    cluster.create_volume()
-    export = cluster.query_json("volume uri disk")["guest_export"]
+def guests_share_volume_until_one_writes():
+    cluster = start_cluster()
     first, second = (
-        NbdClient(cluster.get_tcp_address("node1"), export, source_host=host)
-        for host in ("127.77.0.1", "127.77.0.2")
+        QemuIo(get_arguments(cluster, node, "unix")) for node in ("node1", "node2")
     )
-    first.write_block(0)
-    outcome = second.try_write_block(0)
-    check_promise(
-        outcome == "EPERM",
-        f"the second guest's write beside the idle first gave {outcome}",
+    reader = QemuIo(
+        get_arguments(cluster, "node3", "unix", "uri disk --client-id other")
     )
+    for guest in (first, second, reader):
+        check_io(guest, "read -P 0 0 4k")
+    check_io(first, "write -P 1 0 4k")
+    first.quit_process()
+    check_io(reader, "read -P 1 0 4k")
+    for guest in (second, reader):
+        check_write_fails(guest)
+    check_io(start_guest(cluster, "node4", "unix"), "aio_read -P 1 0 4k")

@@ -47,7 +47,7 @@ impl UriArgs {
             Format::Qemu => Some(GuestFormat::Qemu),
             Format::Libvirt => Some(GuestFormat::Libvirt),
         };
-        let mut selector = self.volume.to_selector();
+        let selector = self.volume.to_selector();
         let volume = client.get_selected_volume(&selector)?;
         let volume_id: VolumeId =
             volume.id.parse().context("the node reported an invalid volume id")?;
@@ -68,9 +68,6 @@ impl UriArgs {
         let export = GuestExport { volume_name: volume.name, volume_id, guest };
 
         let endpoint = self.disk.find_endpoint(config, client)?;
-        if volume.requires_volume_id {
-            selector.id = Some(volume_id);
-        }
         let tool_export = match (&self.client_id, &endpoint) {
             (Some(client_id), _) => format!("{selector}@{client_id}"),
             // The tag lets a tool write through several connections.

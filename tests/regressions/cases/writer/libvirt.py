@@ -1,0 +1,217 @@
+"""A Linux guest on two libvirt hosts with the packaged hook. Nobody declares anything, and the store is down."""
+
+import time
+
+from harness.dev_cluster import DevCluster
+from harness.libvirt import HOOK_PATH, SOCKET_PATH, Host, boot_hosts, write_domain
+from harness.processes import create_directory, run_command, start_process
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
+
+# libvirt 9.0 cannot reconnect an NBD disk, so its guests use `qvol attach`.
+SUITES = {"9.0": "bookworm", "11.3": "trixie"}
+MOVE = "--live --persistent --undefinesource"
+register_libvirt_case = register_case(*SUITES, timeout=300, core_count=3)
+
+
+def create_image():
+    path = create_directory() / "image"
+    run_command("mke2fs", "-q", "-t", "ext4", path, "64M")
+    return path
+
+
+class Site:
+    """node1 and node2 are libvirt hosts. The domain `vm` is defined on the first.
+
+    Its root disk is `disk`. It never writes `data`, and shares the read-only `image`.
+    """
+
+    def __init__(self, version, endpoint=f"--socket {SOCKET_PATH}"):
+        self.cluster = cluster = DevCluster(options="--store etcd")
+        disks = []
+        for name, target in [("disk", "vda"), ("data", "vdb"), ("image", "vdc")]:
+            cluster.create_volume(name, size="64MiB")
+            options = f"{endpoint} --target {target} --libvirt-version {version}"
+            disks.append(
+                cluster.read_json(f"volume uri {name} {options}")["libvirt_xml"]
+            )
+        disks[-1] = disks[-1].replace("</disk>", "<readonly/></disk>")
+        self.domain_path = write_domain("vm", "\n".join(disks))
+        run_command("nbdcopy", create_image(), cluster.get_uri("node3"))
+        cluster.run_cli("dev store kill")
+        cluster.stop_nodes("node1", "node2")
+        self.hosts = [
+            Host(cluster, name, SUITES[version], has_frontend=version == "9.0")
+            for name in ("node1", "node2")
+        ]
+        boot_hosts(*self.hosts)
+        self.hosts[0].run_virsh(f"define {self.domain_path}")
+
+    def start_guest(self):
+        self.hosts[0].run_virsh("start vm")
+        self.hosts[0].wait_for_progress()
+        return self.hosts
+
+    def verify_disk(self, host):
+        """Shuts the guest down, and checks the file system that it leaves."""
+        host.wait_for_progress()
+        host.shut_down_guest()
+        path = create_directory() / "image"
+        run_command("nbdcopy", self.cluster.get_uri("node3"), path)
+        result = run_command("e2fsck", "-fn", path, check=False)
+        checksums = run_command("debugfs", "-R", "cat /checksums", path).stdout
+        check_promise(
+            result.returncode == 0 and "/mnt/file0" in checksums,
+            f"e2fsck returned {result.returncode}, and {checksums[:50]=}",
+        )
+
+
+def format_migration(destination, options=MOVE, name="vm"):
+    return f"migrate {options} {name} {destination.uri} tcp://127.0.0.1"
+
+
+def cancel_migration(cluster, source, destination):
+    source.run_virsh("migrate-setspeed vm 1")
+    process = start_process(*source.build_virsh_command(format_migration(destination)))
+    require_condition(
+        lambda: "Data processed" in source.try_virsh("domjobinfo vm").text,
+        30,
+        "the transfer",
+    )
+    assert cluster.show_volume()["successor"]["client"]
+    source.run_virsh("domjobabort vm")
+    assert process.wait(60) != 0
+    source.run_virsh("migrate-setspeed vm 10000")
+    has_ended = wait_until(lambda: cluster.show_volume()["successor"] is None, 10)
+    check_promise(has_ended, f"after the cancellation, {has_ended=} for the successor")
+
+
+@register_libvirt_case
+def precopy_and_postcopy(version):
+    site = Site(version)
+    first, second = site.start_guest()
+    static_exports = first.list_exports()
+    first.run_virsh(format_migration(second))
+    second.wait_for_progress()
+    exports = second.list_exports()
+    check_promise(
+        exports == [*(f"{it}+1" for it in static_exports[:2]), static_exports[2]]
+        and second.list_exports("--inactive") == static_exports,
+        f"the running domain has {exports=}",
+    )
+    second.run_virsh("migrate-setspeed vm 1")
+    options = (
+        f"{MOVE} --postcopy --timeout 1 --timeout-postcopy --postcopy-bandwidth 20"
+    )
+    second.run_virsh(format_migration(first, options))
+    site.verify_disk(first)
+    first.run_virsh("start vm")
+    first.wait_for_progress()
+
+
+@register_libvirt_case
+def cancellation_and_restore(version):
+    """The saved image has the name that the migration gave the guest."""
+    site = Site(version)
+    first, second = site.start_guest()
+    cancel_migration(site.cluster, first, second)
+    first.wait_for_progress()
+    first.run_virsh(format_migration(second))
+    second.run_virsh("managedsave vm")
+    second.run_virsh("start vm")
+    second.wait_for_progress()
+    path = create_directory() / "saved"
+    second.run_virsh(f"save vm {path}")
+    first.run_virsh(f"restore {path}")
+    site.verify_disk(first)
+
+
+@register_libvirt_case
+def cancellation_over_tcp(version):
+    """Only the hook can tell the cluster that the destination has exited. The source then restarts."""
+    site = Site(version, "--node node3 --tcp")
+    first, second = site.start_guest()
+    cancel_migration(site.cluster, first, second)
+    first.run_virsh("destroy vm")
+    site.start_guest()
+    first.run_virsh(format_migration(second))
+    site.verify_disk(second)
+
+
+@register_libvirt_case
+def autostart_after_every_host_reboots(version):
+    site = Site(version)
+    first, second = site.start_guest()
+    first.run_virsh(format_migration(second))
+    second.run_virsh("autostart vm")
+    second.wait_for_progress()
+    for host in site.hosts:
+        host.cut_power()
+    site.cluster.kill_nodes("node3")
+    site.cluster.start_nodes("node3")
+    boot_hosts(*site.hosts)
+    second.wait_for_progress()
+    second.run_virsh(format_migration(first))
+    site.verify_disk(first)
+
+
+@register_libvirt_case
+def second_start(version):
+    """It is refused from an offline migration's XML, and so is a migration without the hook."""
+    site = Site(version)
+    first, second = site.hosts
+    first.run_virsh(format_migration(second, "--offline --persistent"))
+    site.start_guest()
+    second.check_virsh_fails("start vm", "in use")
+    second.run_virsh("undefine vm")
+    hook_path = second.get_path(HOOK_PATH)
+    hook_text = hook_path.read_text()
+    hook_path.write_text("#!/bin/sh\n")
+    first.check_virsh_fails(format_migration(second), "in use")
+    hook_path.write_text(hook_text)
+    first.run_virsh(format_migration(second, "--live"))
+    first.check_virsh_fails("start vm", "in use")
+    site.verify_disk(second)
+
+
+@register_libvirt_case
+def zombie_migrates(version):
+    """The zombie runs on through a failover, and migrates once the volume is free."""
+    site = Site(version)
+    first, second = site.start_guest()
+    site.cluster.run_cli(f"volume handover --domain {site.domain_path}")
+    second.run_virsh(f"create {site.domain_path}")
+    second.wait_for_progress()
+    state = first.run_virsh("domstate --reason vm")
+    check_promise("paused (I/O error)" in state, f"the zombie is {state!r}")
+    site.verify_disk(second)
+    first.check_virsh_fails(format_migration(second), "revoked")
+    second.get_path(HOOK_PATH).write_text("#!/bin/sh\n")
+    first.check_virsh_fails(format_migration(second), "revoked")
+    first.run_virsh("resume vm")
+    time.sleep(2)
+    first.run_virsh("destroy vm")
+    first.check_virsh_fails("start vm", "revoked")
+    first.run_virsh(f"define {site.domain_path}")
+    site.start_guest()
+
+
+@register_libvirt_case
+def other_domains_need_no_qvol(version):
+    """Neither host has a config, and the first then has no program either."""
+    site = Site(version)
+    first, second = site.hosts
+    for host in site.hosts:
+        host.get_path("etc/qvol/qvol.toml").unlink()
+    disk = f"""<disk type='file'><driver type='raw' cache='writeback'/>
+      <source file='{create_image()}'/><target dev='vda'/></disk>"""
+    first.run_virsh(f"create {write_domain('other', disk)}")
+    first.run_virsh(format_migration(second, "--live --unsafe", "other"))
+    second.wait_for_progress("other")
+    run_command(
+        *("nsenter", "--target", first.get_init_pid(), "--mount"),
+        *("umount", "--lazy", first.directory / "root/usr/bin/qvol"),
+    )
+    first.get_path("usr/bin/qvol").unlink()
+    second.run_virsh(format_migration(first, "--live --unsafe", "other"))
+    first.wait_for_progress("other")
+    first.run_virsh("destroy other")

@@ -185,8 +185,8 @@ impl Cluster {
     }
 
     pub fn attach_volume(&mut self, index: usize, name: &str) {
-        let client = ClientId::Process { boot_id: String::new(), pid: 1, start_time: 1 };
-        self.get_process(index).node.open_connection(ConnectionId(1), name.into(), client);
+        let client: ClientId = "boot/process,inode=1".parse().unwrap();
+        self.get_process(index).node.open_connection(ConnectionId(1), name.into(), client, None);
         self.poll_host(index);
         self.run_for(Duration::from_secs(2));
     }

@@ -58,13 +58,19 @@ fn write_image(directory: &Path, seed: u64) -> String {
 fn nbdinfo_sees_the_features_and_the_list() {
     let cluster = start_cluster("1GiB", &[]);
     cluster.create_volume("other", "1MiB", &[]);
-    for uri in [cluster.get_uri("node1", "disk"), cluster.get_tcp_uri("node2", "disk@vm-7")] {
+    for (uri, can_multi_conn) in [
+        (cluster.get_uri("node1", "disk"), true),
+        (cluster.get_uri("node1", "disk@vm-7"), false),
+        (cluster.get_tcp_uri("node2", "disk"), false),
+        (cluster.get_tcp_uri("node2", "disk+job"), true),
+        (cluster.get_tcp_uri("node2", "disk@vm-7"), false),
+    ] {
         let info = run_json_tool(&["nbdinfo", "--json", &uri]);
         let export = &info["exports"][0];
         for feature in ["df", "fast_zero", "flush", "fua", "trim", "zero"] {
             assert_eq!(export[format!("can_{feature}")], true, "{feature} in {info}");
         }
-        assert_eq!(export["can_multi_conn"], !uri.contains('@'), "{info}");
+        assert_eq!(export["can_multi_conn"], can_multi_conn, "{info}");
         assert_eq!(export["export-size"], 1 << 30);
         assert_eq!(export["block_size_minimum"], 1);
         assert_eq!(export["block_size_maximum"], 32 * MIB);
@@ -75,7 +81,8 @@ fn nbdinfo_sees_the_features_and_the_list() {
     let names: Vec<_> = exports.iter().map(|export| &export["export-name"]).collect();
     assert_eq!(names, ["disk", "other"]);
 
-    for (name, expected) in [("missing", "qvol volume list"), ("disk@", "[@ID]"), ("", "[@ID]")] {
+    for (name, expected) in [("missing", "qvol volume list"), ("disk@", "NAME@ID"), ("", "NAME@ID")]
+    {
         let uri = cluster.get_uri("node1", name);
         assert_contains(&run_failing_tool(&["qemu-img", "info", &uri]), expected);
     }

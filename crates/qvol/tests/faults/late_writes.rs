@@ -12,6 +12,11 @@ use crate::{
 
 const SECTOR_COUNT: u32 = 4096;
 
+fn has_tcp_connection(node: &NodeInfo) -> bool {
+    let filter = ["-Htn", "state", "connected", "exclude", "time-wait", "src"];
+    !run_command(Command::new("ss").args(filter).arg(&node.nbd_address)).is_empty()
+}
+
 #[test]
 fn writes_queued_to_a_paused_node_do_not_replace_those_repeated_through_another() {
     let cluster = start_cluster(&[]);
@@ -31,12 +36,8 @@ fn writes_queued_to_a_paused_node_do_not_replace_those_repeated_through_another(
         assert_eq!(new.run_request(&encode_write(0, 2, SECTOR_COUNT * 512)), 0);
         new.disconnect();
         cluster.control_nodes("resume", &["node4"]);
-        wait_until("the old connection has ended", || {
-            let filter = ["-Htn", "state", "connected", "exclude", "time-wait", "src"];
-            run_command(Command::new("ss").args(filter).arg(&paused.nbd_address)).is_empty()
-        });
+        wait_until("the old connection has ended", || !has_tcp_connection(&paused));
 
-        // Its handshake waits for any write of the old connection that has started.
         let mut reader = RawClient::open(&paused, Transport::Unix, "disk");
         assert_eq!(reader.run_request(&encode_header(CMD_READ, 0, SECTOR_COUNT * 512)), 0);
         let data = reader.receive_bytes(SECTOR_COUNT as usize * 512);
@@ -59,24 +60,21 @@ fn write_before_a_queued_disconnect_does_not_replace_a_newer_one() {
             new.disconnect();
             cluster.control_nodes("resume", &["node4"]);
 
-            // Its handshake waits for the outcome of the old connection's write.
+            wait_until("the old connection has ended", || !has_tcp_connection(&paused));
             let value = RawClient::open(&paused, Transport::Unix, "disk").read_block(0);
             assert_eq!(value, 2, "{transport:?} {export}");
         }
     }
 }
 
-/// `proxy` is the server's side of a proxy: it stays open and answers probes after its client has left.
+/// `proxy` is the server's side of a proxy: it stays open after its client has left.
 #[test]
 fn write_held_by_a_proxy_does_not_replace_a_newer_one() {
     let cluster = start_cluster(&[]);
     let node1 = cluster.get_node("node1");
-    let printed_export = print_guest_export(&cluster);
-    for (transport, export) in [
-        (Transport::Tcp, "disk@vm"),
-        (Transport::Unix, "disk@vm"),
-        (Transport::Tcp, &printed_export),
-    ] {
+    for (transport, export) in
+        [(Transport::Tcp, "disk@vm"), (Transport::Unix, "disk@vm"), (Transport::Tcp, "disk")]
+    {
         for new_node in [&node1, &cluster.get_node("node4")] {
             for (has_written, has_left) in
                 [(true, false), (true, true), (false, false), (false, true)]
@@ -86,17 +84,6 @@ fn write_held_by_a_proxy_does_not_replace_a_newer_one() {
                     proxy.write_block(0, 1);
                 }
                 let mut new = RawClient::open(new_node, transport, export);
-                // The server cannot tell a guest's proxy from a second guest, so `new` waits for it.
-                if has_written && export == printed_export {
-                    new.send_bytes(&encode_write(0, 3, 4096));
-                    proxy.write_block(0, 2);
-                    proxy.send_bytes(&encode_write(0, 2, 4096));
-                    drop(proxy);
-                    assert_eq!(new.receive_bytes(16)[4..8], [0; 4]);
-                    new.disconnect();
-                    assert_eq!(RawClient::open(&node1, Transport::Unix, "disk").read_block(0), 3);
-                    continue;
-                }
                 new.write_block(0, 3);
                 if has_left {
                     new.disconnect();

@@ -31,7 +31,7 @@ fn a_late_write_of_a_closed_connection_does_not_replace_a_newer_one() {
 
     network.drop_from_port(port, "tcp flags & fin == fin");
     wait_until("the old connection ends, or its write takes effect", || {
-        node.read_log().contains("replaced this connection") || new_client.read_block(0) != 3
+        node.read_log().contains("may be a late one") || new_client.read_block(0) != 3
     });
     assert_eq!(new_client.read_block(0), 3);
 }
@@ -45,8 +45,9 @@ fn a_late_write_does_not_replace_one_that_was_repeated_on_an_open_connection() {
     let cluster = TestCluster::start(&["--nodes", "3"]);
     cluster.create_volume("disk", "64MiB", &[]);
     let node = cluster.get_node("node1");
-    let [mut other, mut closed] = [(); 2].map(|()| RawClient::open(&node, Transport::Tcp, "disk"));
+    let mut closed = RawClient::open(&node, Transport::Tcp, "disk");
     closed.write_block(0, 1);
+    let mut other = RawClient::open(&node, Transport::Tcp, "disk");
     let port = closed.get_local_port();
 
     network.drop_from_port(port, "");
@@ -57,37 +58,9 @@ fn a_late_write_does_not_replace_one_that_was_repeated_on_an_open_connection() {
 
     network.drop_from_port(port, "tcp flags & fin == fin");
     wait_until("the closed connection ends, or its write takes effect", || {
-        node.read_log().contains("replaced this connection") || other.read_block(0) != 3
+        node.read_log().contains("may be a late one") || other.read_block(0) != 3
     });
     assert_eq!(other.read_block(0), 3);
-}
-
-#[test]
-fn a_write_outlasts_any_number_of_handshakes_during_its_probe() {
-    if !check_root() {
-        return;
-    }
-    let network = Network::enter();
-    let cluster = TestCluster::start(&["--nodes", "3"]);
-    cluster.create_volume("disk", "64MiB", &[]);
-    let node = cluster.get_node("node1");
-    let open_client = || RawClient::open(&node, Transport::Tcp, "disk");
-    let mut client = open_client();
-    // The client then acknowledges a probe only when it sends data.
-    network.drop_from_port(client.get_local_port(), "tcp flags & psh == 0");
-    open_client();
-    let request = encode_write(0, 1, 4096);
-    client.send_bytes(&request);
-    let mut reply = Vec::new();
-    for &byte in &request[..8] {
-        reply.extend(client.receive_bytes(1));
-        open_client();
-        // The start of a request that is never completed.
-        client.send_bytes(&[byte]);
-    }
-    reply.extend(client.receive_bytes(8));
-    assert_eq!(reply[4..], [&[0; 4], &request[8..16]].concat());
-    assert_eq!(open_client().read_block(0), 1);
 }
 
 #[test]

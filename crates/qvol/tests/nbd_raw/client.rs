@@ -103,7 +103,7 @@ impl RawClient {
         assert!(self.is_closed_without_reply());
     }
 
-    /// Waits for the close or for a whole reply. A probe is only the start of a reply.
+    /// Waits for the close or for a whole reply.
     pub fn is_closed_without_reply(&mut self) -> bool {
         use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
         let result = self.socket.read_exact(&mut [0; 16]);

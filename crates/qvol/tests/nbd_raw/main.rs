@@ -86,38 +86,38 @@ fn silent_client_is_closed_during_the_handshake_but_not_after_it() {
     idle_client.write_block(0, 1);
 }
 
-/// Opens four writers, one for each transport with and without NBD_CMD_DISC. While `paused_names`
-/// are paused, each sends `prefix` and a write, and closes. Only the orderly ones may take effect,
-/// and those must do so before a later handshake ends.
+/// Opens two writers for each transport, with and without NBD_CMD_DISC. While `paused_names` are
+/// paused, each sends `prefix` and a write, and closes. Only the orderly ones may take effect, and
+/// on a Unix socket that must precede the end of a later handshake.
 fn check_writes_before_close(paused_names: &[&str], prefix: &[u8]) {
     let (cluster, node) = start_cluster();
-    let cases =
-        TRANSPORTS.into_iter().flat_map(|transport| [(transport, false), (transport, true)]);
-    let clients: Vec<_> = (cases.zip((0..).step_by(4096)))
-        .map(|((transport, is_orderly), offset)| {
-            let mut client = RawClient::open(&node, transport, "disk");
+    cluster.create_volume("remote", "64MiB", &[]);
+    let cases = [(Transport::Unix, "disk"), (Transport::Tcp, "remote+job")];
+    let mut clients = Vec::new();
+    for (transport, export) in cases {
+        for (offset, is_orderly) in [(0, false), (4096, true)] {
+            let mut client = RawClient::open(&node, transport, export);
             client.write_block(offset, 1);
-            (client, offset, is_orderly)
-        })
-        .collect();
+            clients.push((client, offset, is_orderly));
+        }
+    }
     let mut reader = RawClient::connect(&node, Transport::Unix);
 
     pause_nodes(&cluster, paused_names);
-    let mut expected_values = Vec::new();
     for (mut client, offset, is_orderly) in clients {
         let disconnect = if is_orderly { encode_header(CMD_DISC, 0, 0) } else { Vec::new() };
         client.send_bytes(&[prefix, &encode_write(offset, 2, 4096), &disconnect].concat());
         // Lets a running node read what it can before the hangup.
         thread::sleep(Duration::from_millis(100));
-        expected_values.push((offset, if is_orderly { 2 } else { 1 }));
     }
     cluster.control_nodes("resume", paused_names);
 
     reader.start_handshake("disk");
     reader.finish_handshake();
-    for (offset, expected_value) in expected_values {
-        assert_eq!(reader.read_block(offset), expected_value, "at offset {offset}");
-    }
+    assert_eq!([0, 4096].map(|offset| reader.read_block(offset)), [1, 2]);
+    let mut reader = RawClient::open(&node, Transport::Unix, "remote");
+    wait_until("the TCP client's write takes effect", || reader.read_block(4096) == 2);
+    assert_eq!(reader.read_block(0), 1);
 }
 
 #[test]
@@ -133,19 +133,18 @@ fn write_held_back_by_backpressure_takes_effect_only_after_an_orderly_close() {
 }
 
 #[test]
-fn older_tcp_connections_write_after_their_probes() {
+fn tcp_connections_with_one_tag_write_together() {
     let (cluster, node) = start_cluster();
     let mut clients = Vec::new();
     for value in 1..=6 {
-        clients.push(RawClient::open(&node, Transport::Tcp, "disk"));
+        clients.push(RawClient::open(&node, Transport::Tcp, "disk+job"));
         for client in &mut clients {
             client.write_block(0, value);
             assert_eq!(client.read_block(0), value);
         }
     }
 
-    // QEMU negotiates structured replies, whose magic number differs.
-    let uri = cluster.get_tcp_uri("node1", "disk");
+    let uri = cluster.get_tcp_uri("node1", "disk+job");
     let commands = ["write -P 7 0 4k", "sleep 2000", "write -P 8 0 4k", "read -P 8 0 4k"];
     let mut qemu = cluster.spawn("qemu-io", &mut build_qemu_io_command(&uri, &commands));
     wait_until("QEMU has written", || clients[0].read_block(0) == 7);
@@ -164,7 +163,8 @@ fn write_before_a_disconnect_takes_effect_beside_a_later_idle_connection() {
     writer.send_bytes(&[encode_write(0, 2, 4096), encode_header(CMD_DISC, 0, 0)].concat());
     drop(writer);
     cluster.control_nodes("resume", &["node1"]);
-    assert_eq!(RawClient::open(&node, Transport::Unix, "disk").read_block(0), 2);
+    let mut reader = RawClient::open(&node, Transport::Unix, "disk");
+    wait_until("the write takes effect", || reader.read_block(0) == 2);
 }
 
 #[test]
@@ -352,14 +352,14 @@ fn fenced_process_is_forgotten_only_once_it_has_exited() {
         cluster.spawn("old", &mut build_qemu_io_command(&uri, &["write 0 4k", "sleep 600000"]));
     wait_until("node1 is the writer", || cluster.show_volume("disk")["writer"] == "node1");
     pause_nodes(&cluster, &["node1"]);
+    cluster.run(&["volume", "handover", "disk"]);
     let mut new_client = RawClient::open(&cluster.get_node("node2"), Transport::Unix, "disk");
     new_client.write_block(0, 2);
+    cluster.control_nodes("resume", &["node1"]);
 
-    // Nothing but the removal of the fenced client changes the config from here on.
-    let get_generation = || cluster.show_volume("disk")["generation"].as_u64().unwrap();
-    let fenced_generation = get_generation();
+    let is_fenced = || cluster.show_volume("disk")["fenced_clients"] != serde_json::json!([]);
     thread::sleep(Duration::from_secs(3));
-    assert_eq!(get_generation(), fenced_generation);
+    assert!(is_fenced());
     drop(old_client);
-    wait_until("the config changes", || get_generation() > fenced_generation);
+    wait_until("the fence is removed", || !is_fenced());
 }

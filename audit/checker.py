@@ -95,6 +95,12 @@ class Checker:
     def handle_close(self, client: str) -> None:
         self.stalls.close_client(client, self.now)
 
+    def handle_refuse(self, client: str) -> None:
+        """Any other client's refusals count as a stall."""
+        self.counts["refused handshakes"] += 1
+        if client in self.displaced_clients:
+            self.stalls.record_answer(client, self.now)
+
     def handle_outage(self, clients: list[str]) -> None:
         self.stalls.set_blocked_clients(set(clients), self.now)
 

@@ -74,8 +74,9 @@ class Client:
         self.queued: deque[tuple[str, range, bool]] = deque()
         # The start of the latest request that succeeded: a write, if `is_writer`.
         self.progress_time = 0.0
-        # The start of the latest write that the server answered with an error.
+        # The start of the latest write or handshake that the server answered with an error.
         self.refusal_time = 0.0
+        self.is_handshake_refused = False
 
     def is_idle(self) -> bool:
         return not self.requests and not self.queued
@@ -112,8 +113,12 @@ class Client:
             ):
                 self.disconnect()
             elif not self.handle.aio_is_connecting():
+                self.is_handshake_refused = False
                 self.submit_requests(now)
-        except nbd.Error:
+        except nbd.Error as error:
+            if "server policy" in error.string:
+                self.refusal_time, self.is_handshake_refused = self.connect_time, True
+                self.options.history.append_event("refuse", self.name)
             self.disconnect()
 
     def read_replies(self) -> None:

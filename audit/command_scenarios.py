@@ -8,7 +8,7 @@ from api import AdminConnection
 from cluster import NODES
 from nemesis import Nemesis
 from temporary_volumes import create_volume, delete_volume
-from writer_scenarios import WRITER_TIMEOUT_SECONDS, hand_over_writer
+from writer_scenarios import SILENCE_SECONDS, replace_busy_writer
 
 
 def resize_volume(nemesis: Nemesis, volume: str) -> None:
@@ -82,7 +82,7 @@ def recreate_under_guest(nemesis: Nemesis, _: str) -> None:
         nemesis.wait_for_reply(guest)
         nemesis.inject_fault([node], nemesis.generator.choice(["kill", "stop"]))
         nemesis.wait_for_progress()
-        time.sleep(WRITER_TIMEOUT_SECONDS)
+        time.sleep(SILENCE_SECONDS)
         is_deleted = cluster.try_command("volume", "delete", name)
         recorder.append_event("delete", old_volume)
         nemesis.displace_client(guest)
@@ -148,13 +148,11 @@ def delay_handover(nemesis: Nemesis, volume: str) -> None:
     )
     nemesis.replace_writer(volume, node)
     connection = AdminConnection(nemesis.cluster, node)
-    connection.prepare_command(
-        volume, {"handover": {"to": nemesis.generator.choice([node, None])}}
-    )
+    connection.prepare_command(volume, {"handover": {}})
     nemesis.inject_fault([node], "pause")
     connection.send_request()
     new_node = nemesis.choose_node(node)
-    zombie = hand_over_writer(nemesis, volume, new_node)
+    zombie = replace_busy_writer(nemesis, volume, new_node)
     nemesis.end_fault([node])
     nemesis.log_note(f"  {connection.read_reply()}")
     with nemesis.recorder.lock:

@@ -21,6 +21,7 @@ def delay_closed_connection(nemesis: Nemesis, volume: str) -> None:
     recorder, network = nemesis.recorder, nemesis.cluster.network
     assert network
     recorder.close_client(nemesis.writers[volume])
+    nemesis.release_dead_writer(volume)
     client = nemesis.open_client(
         volume, nemesis.generator.choice(NODES), is_writer=True
     )

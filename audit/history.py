@@ -5,12 +5,13 @@ open         client, volume      The client wants I/O from now on
 close        client
 begin        request id, client, kind, first sector, sector count
 end          request id, errno (0 for success), runs of [value, sector count] for READ_KINDS
+refuse       client              The server's policy has refused a handshake
 outage       clients             Only these may block from now on: no majority, or no frontend
 no_majority  volumes             Exactly these are known to lack a majority from now on
 standby      clients             Exactly these must wait for a live writer from now on
-displace     client              Another writer has started, so this one may get EPERM
+displace     client              Another writer has started, so this one may get EPERM or be refused
 fence        client              Another client has the role, so later writes must fail
-unfence      client              A handover has named this client, so it must be served again
+unfence      client              Its fence has been lifted, so it must be served again
 recover      volume, new volume  The new volume must hold all that the old one holds now
 delete       volume              A forced delete has been sent, so requests may fail
 deleted      volume              It has returned, so later requests must fail

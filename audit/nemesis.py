@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 import signal
 import time
 from collections.abc import Callable
@@ -16,6 +17,12 @@ PROGRESS_TIMEOUT_SECONDS = 15
 HEALTH_TIMEOUT_SECONDS = 90
 
 
+def split_selector(volume: str) -> list[str]:
+    """Returns the arguments that select `volume`, NAME or NAME:VOLUME_ID, on the command line."""
+    name, _, volume_id = volume.partition(":")
+    return [name, "--id", volume_id] if volume_id else [name]
+
+
 class Nemesis:
     def __init__(
         self, cluster: Cluster, recorder: Recorder, seed: int, killable_nodes: list[str]
@@ -27,6 +34,8 @@ class Nemesis:
         self.client_numbers = itertools.count(1)
         self.frontends: dict[Client, str] = {}
         self.writers: dict[str, Client] = {}
+        # What each volume's last handover printed.
+        self.guest_exports: dict[str, str] = {}
         # `volume show` when all volumes were last healthy, and the members since then.
         self.statuses: dict[str, Any] = {}
         self.members: dict[str, set[str]] = {}
@@ -50,12 +59,20 @@ class Nemesis:
     def open_client(
         self, volume: str, frontend: str, is_writer: bool, uri: str | None = None
     ) -> Client:
-        """The default `uri` has an ID of its own, and uses TCP if `frontend` is a node."""
+        """The default `uri` uses TCP if `frontend` is a node.
+
+        It names a tool with an ID of its own. With NAME:VOLUME_ID, where an ID makes a guest, it
+        names the volume's guest for a writer, and a plain tool for a reader.
+        """
         role = "writer" if is_writer else "reader"
         name = (
             f"{volume.partition(':')[0]}-{role}{next(self.client_numbers)}-{frontend}"
         )
-        uri = uri or self.cluster.get_uri(frontend, f"{volume}@{name}")
+        export = f"{volume}@{name}"
+        if ":" in volume:
+            guest_export = self.guest_exports.get(volume, f"{volume}@guest")
+            export = guest_export if is_writer else volume
+        uri = uri or self.cluster.get_uri(frontend, export)
         if volume in self.recorder.volumes:
             client = self.recorder.open_client(volume, name, uri, is_writer)
         else:
@@ -84,16 +101,31 @@ class Nemesis:
             self.recorder.append_event("fence", client.name)
             client.is_generating = True
 
-    def start_successor(
-        self, zombie: Client, frontend: str, uri: str | None = None
-    ) -> Client:
-        """Starts a writer that must displace `zombie`, which is fenced from its first write."""
-        zombie.is_generating = False
+    def print_export(self, command: str, volume: str, *options: str) -> str:
+        """Runs `qvol volume COMMAND`, and returns the export name in the QEMU options that it prints."""
+        arguments = ["volume", command, *split_selector(volume), *options]
+        output = self.run_until_success(*arguments, "--socket", "unused")
+        return str(re.findall(r"export=([^,]+)", output)[0])
+
+    def hand_over_volume(self, volume: str) -> str:
+        """Returns the export name of the next guest."""
+        self.guest_exports[volume] = self.print_export("handover", volume)
+        return self.guest_exports[volume]
+
+    def hand_over_writer(self, volume: str) -> Client:
+        """Fences the writer by a handover, and returns it. It keeps sending writes."""
+        zombie = self.writers[volume]
         self.displace_client(zombie)
-        successor = self.open_client(zombie.volume.name, frontend, True, uri)
-        if self.wait_for_reply(successor):
-            self.fence_client(zombie)
-        return successor
+        self.hand_over_volume(volume)
+        self.fence_client(zombie)
+        return zombie
+
+    def release_dead_writer(self, volume: str) -> None:
+        """Frees the role after a close without NBD_CMD_DISC. No fenced client may still run."""
+        self.hand_over_volume(volume)
+        if fences := self.cluster.get_volume(volume)["fenced_clients"]:
+            # A fence can also end by itself meanwhile.
+            self.cluster.try_command("volume", "unfence", volume, *fences)
 
     def wait_for_reply(self, client: Client) -> bool:
         """Waits for a new request to succeed, or to fail if `client` is displaced."""
@@ -265,13 +297,14 @@ class Nemesis:
         """A replacement can begin only `replace_delay` after all volumes were last healthy."""
         return time.monotonic() - self.health_time < REPLACE_DELAY_SECONDS - 2
 
-    def run_until_success(self, *arguments: str) -> None:
-        """Repeats a command, and logs each new error."""
+    def run_until_success(self, *arguments: str) -> str:
+        """Repeats a command, logs each new error, and returns the output."""
         errors: set[str] = set()
+        outputs: list[str] = []
 
         def try_command() -> bool:
             try:
-                self.cluster.run_command(*arguments)
+                outputs.append(self.cluster.run_command(*arguments))
             except CommandError as error:
                 if str(error) not in errors:
                     errors.add(str(error))
@@ -280,6 +313,7 @@ class Nemesis:
             return True
 
         self.wait_until(try_command, f"`qvol {' '.join(arguments)}`")
+        return outputs[0]
 
     def choose_frontend(self, *excluded: str) -> str:
         return self.generator.choice([f for f in FRONTENDS if f not in excluded])

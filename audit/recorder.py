@@ -81,11 +81,14 @@ class Recorder:
         self.wait_until(client.is_idle, REPLY_TIMEOUT_SECONDS)
 
     def shut_down_client(self, client: Client) -> None:
-        """Closes `client` with NBD_CMD_DISC, which ends its role or its fence."""
+        """Closes `client` with NBD_CMD_DISC, which ends its role or its fence, unless it cannot connect."""
         with self.lock:
             client.is_generating, client.is_shutting_down = False, True
         self.wait_until(
-            lambda: client.has_sent_disconnect and client.handle is None,
+            lambda: (
+                client.handle is None
+                and (client.has_sent_disconnect or client.is_handshake_refused)
+            ),
             REPLY_TIMEOUT_SECONDS,
         )
         self.close_client(client)

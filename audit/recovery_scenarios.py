@@ -8,9 +8,9 @@ from contextlib import suppress
 import nbd
 from api import AdminConnection
 from cluster import ATTACH_FRONTENDS, NODES, REPLACE_DELAY_SECONDS, CommandError
-from nemesis import Nemesis
-from temporary_volumes import create_volume, delete_volume, split_selector
-from writer_scenarios import get_export, hand_over_writer
+from nemesis import Nemesis, split_selector
+from temporary_volumes import create_volume, delete_volume
+from writer_scenarios import replace_busy_writer
 
 NAME = "recovered"
 
@@ -144,21 +144,13 @@ def recover_volume(nemesis: Nemesis, _: str) -> None:
     with cluster.run_store():
         old_volume = create_volume(nemesis, NAME, [survivor, stale, last])
     nemesis.wait_for_reply(nemesis.open_client(old_volume, spare, is_writer=True))
-    fenced = hand_over_writer(nemesis, old_volume, survivor)
-    old_writer = nemesis.writers[old_volume]
+    replace_busy_writer(nemesis, old_volume, survivor)
     kill_majority(nemesis, old_volume, [survivor, stale, last])
     connection = pause_recovery(nemesis, old_volume, paused_node, paused_node)
     volume = recover_twice(nemesis, old_volume)
     nemesis.members[volume] = {survivor}
 
-    # The recovered volume refuses both old guests, also if they are given its id.
-    with recorder.lock:
-        for guest in (fenced, old_writer):
-            uri = cluster.get_uri(spare, get_export(guest).replace(old_volume, volume))
-            zombie = nemesis.open_client(volume, spare, True, uri)
-            nemesis.displace_client(zombie)
-            nemesis.fence_client(zombie)
-    nemesis.wait_for_progress()
+    # Both old guests keep sending writes, with the old volume's id.
     writer = nemesis.open_client(
         volume, nemesis.generator.choice([survivor, spare]), True
     )

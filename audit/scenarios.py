@@ -29,7 +29,7 @@ PROCESS_SCENARIOS: list[Scenario] = [
     writer_scenarios.move_clients,
     writer_scenarios.migrate_writer,
     writer_scenarios.kill_migration_source,
-    writer_scenarios.displace_writer,
+    writer_scenarios.silence_writer_frontend,
     writer_scenarios.start_second_guest,
     writer_scenarios.kill_guest,
     writer_scenarios.yield_to_destination,

@@ -44,6 +44,10 @@ class StallTracker:
         if is_answered:
             self.waits[client].reply_time = now
 
+    def record_answer(self, client: str, now: float) -> None:
+        self.measure_stall(client, now)
+        self.waits[client].reply_time = now
+
     def set_blocked_clients(self, clients: set[str], now: float) -> None:
         for client, waits in self.waits.items():
             self.measure_stall(client, now)

@@ -1,14 +1,8 @@
 """Volumes that one scenario creates and deletes. The record names each as NAME:VOLUME_ID."""
 
-from nemesis import Nemesis
+from nemesis import Nemesis, split_selector
 
 SIZE = "2MiB"
-
-
-def split_selector(volume: str) -> list[str]:
-    """Returns the arguments that select `volume` on the command line."""
-    name, volume_id = volume.split(":")
-    return [name, "--id", volume_id]
 
 
 def create_volume(

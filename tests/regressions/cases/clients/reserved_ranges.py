@@ -16,7 +16,10 @@ def large_write_inside_write_zeroes():
     address, outcomes = cluster.get_tcp_address("node1"), []
     data = b"1" * 32 * MIB
     for _ in range(5):
-        with NbdClient(address, "disk+job") as first, NbdClient(address, "disk+job") as second:
+        with (
+            NbdClient(address, "disk+job") as first,
+            NbdClient(address, "disk+job") as second,
+        ):
             first.write_block(0)
             zeroes = ThreadPoolExecutor().submit(
                 first.try_request, WRITE_ZEROES, 0, 192 * MIB, FLAG_NO_HOLE

@@ -26,7 +26,7 @@ def handover_fences_guest(variant):
     step, kind, transport = variant.split(".")
     fault = Fault(kind)
     cluster = fault.cluster
-    cluster.run_cli("dev store kill")
+    cluster.run_cli("dev store stall")
     zombies = [QemuIo(fault.route_arguments(get_arguments(cluster, SOURCE, transport)))]
     check_io(zombies[0], "write -P 1 0 4k")
     exports = [get_export(zombies[0].disk_arguments)]

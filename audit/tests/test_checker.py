@@ -64,6 +64,12 @@ DISPLACEMENT = [
     *write_sector(3, client="new"),
     ["fence", "writer"],
 ]
+REFUSALS = [
+    *advance_time(6),
+    *read_sector(40, UNKNOWN, "block_status"),
+    ["refuse", "writer"],
+    *advance_time(6),
+]
 OUTAGE = [
     ["outage", ["writer", "reader"]],
     *begin_request(2, "write"),
@@ -117,7 +123,11 @@ LEGAL_HISTORIES = {
         2,
     ),
     "refused zombie": (DISPLACEMENT + write_sector(4, error=errno.EPERM), 3),
-    "handover back to a fenced client": (
+    "zombie whose handshakes are refused": (
+        DISPLACEMENT + [["close", "new"]] + REFUSALS,
+        3,
+    ),
+    "write after the fence was lifted": (
         DISPLACEMENT + [["unfence", "writer"]] + write_sector(4),
         4,
     ),
@@ -214,6 +224,7 @@ ILLEGAL_HISTORIES = {
         "stall",
     ),
     "no reconnection": (LOST_CONNECTION + advance_time(11), 1, "stall"),
+    "refused handshakes of the writer": (REFUSALS, 1, "stall"),
     "stall before an outage": (advance_time(11) + OUTAGE, 1, "stall"),
     "one request is never answered": (
         begin_request(2, "write")

@@ -77,7 +77,7 @@ fn bad_input_gets_a_clear_error_and_changes_nothing() {
         ("volume move vm --from node4", "holds no replica"),
         ("volume move vm --from node1 --to node2", "cannot move"),
         ("volume move vm --from node1 --to node9", "no host"),
-        ("volume handover vm --to node9", "no host"),
+        ("volume handover vm --node node9", "no host"),
         ("volume recover vm --yes", "a majority of its replicas answers"),
         ("host drain node9", "node9"),
         ("host ok-to-stop --rack absent", "no rack"),
@@ -189,7 +189,7 @@ fn move_abort_scrub_and_limits_work_without_the_store() {
 fn handover_lets_another_node_write() {
     let cluster = start_cluster_with_data(&[]);
     let _writer = start_writer(&cluster, "node4");
-    cluster.run(&["volume", "handover", "vm", "--to", "node5"]);
+    cluster.run(&["volume", "handover", "vm"]);
     run_qemu_io(&cluster.get_uri("node5", "vm"), &["write -P 2 50M 4k", "read -P 2 50M 4k"]);
 }
 

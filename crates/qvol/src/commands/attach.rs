@@ -62,7 +62,7 @@ impl AttachArgs {
         let preferred_controller = self.node.as_deref().map(NodeId::from_name);
         let role = qvol_core::Role::Frontend { id, preferred_controller };
         let mut options = Options {
-            gateway: runtime::build_gateway_options(role, MachineId::default(), &config.node),
+            gateway: runtime::build_gateway_options(role, read_machine_id(), &config.node),
             links: LinkOptions {
                 credentials: credentials.clone(),
                 instance: Some(instance),
@@ -88,6 +88,12 @@ impl AttachArgs {
         host.run()?;
         Ok(())
     }
+}
+
+/// Tells a reboot of this machine, which ends its guests, from another machine with its hostname.
+fn read_machine_id() -> MachineId {
+    let id = std::fs::read_to_string("/etc/machine-id").ok().filter(|id| !id.trim().is_empty());
+    id.map_or_else(MachineId::default, |id| MachineId(NodeId::from_name(id.trim()).0))
 }
 
 /// Lets the frontend start while every seed is down: through `node` and this machine's own node, and

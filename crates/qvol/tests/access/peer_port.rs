@@ -75,28 +75,26 @@ fn a_frontend_cannot_use_the_session_of_another() {
     let has_session =
         |id: NodeId| cluster.show_volume("disk")["frontends"].to_string().contains(&id.to_string());
     // A session is listed only while it reports a client.
-    let client = ClientId::Labeled {
-        boot_id: "machine".into(),
-        label: "guest".into(),
-        last_process: Default::default(),
-    };
-    let clients = vec![ConnectedClient::new(client)];
+    let client: ClientId = "guest@machine".parse().unwrap();
+    let clients = vec![ConnectedClient { client, last_connection: None }];
     let report = Arc::new(SessionReport { clients, ..SessionReport::default() });
     // Directly and through each relay, and last under its own id, which must work.
     wait_until("the frontend has a session", || {
         for node in &ALL_NODES[..3] {
             for id in [other_id, own_id] {
-                let attachment =
-                    SessionId { frontend: id, incarnation: Incarnation(1), counter: 1 };
+                let session = SessionId { frontend: id, incarnation: Incarnation(1), counter: 1 };
                 let address = SessionAddress {
                     volume: config.volume,
                     epoch: config.version.epoch,
-                    attachment,
+                    session,
                     writer_generation: 0,
                 };
                 frontend.send(
                     node,
-                    Message::ToController(address, FrontendMessage::Report(report.clone())),
+                    Message::ToController(
+                        address,
+                        FrontendMessage::Report { sequence: 1, report: report.clone() },
+                    ),
                 );
             }
         }

@@ -8,12 +8,18 @@ use qvol_transport::credentials::Role;
 
 use crate::{clients::build_tls_qemu_io, common::*, *};
 
-/// Returns the HTTP status, or 0 if the connection is refused, and the body.
-fn send_request(node: &NodeInfo, directory: &Path, method: &str, path: &str) -> (u16, String) {
+/// The command prints the body, and then the HTTP status.
+fn build_request(node: &NodeInfo, directory: &Path, method: &str, path: &str) -> Command {
     let mut curl = Command::new("curl");
     curl.current_dir(directory).args(["--silent", "--noproxy", "*", "-w", "%{http_code}"]);
     curl.args(["--cacert", "ca-cert.pem", "--cert", "cert.pem", "--key", "key.pem", "-X", method]);
-    let output = curl.arg(format!("https://{}{path}", node.admin_address)).output().unwrap();
+    curl.arg(format!("https://{}{path}", node.admin_address));
+    curl
+}
+
+/// Returns the HTTP status, or 0 if the connection is refused, and the body.
+fn send_request(node: &NodeInfo, directory: &Path, method: &str, path: &str) -> (u16, String) {
+    let output = build_request(node, directory, method, path).output().unwrap();
     let mut body = String::from_utf8(output.stdout).unwrap();
     (body.split_off(body.len() - 3).parse().unwrap(), body)
 }
@@ -39,13 +45,13 @@ fn create_credentials(cluster: &TestCluster, role: Role) -> PathBuf {
 }
 
 #[test]
-fn only_an_admin_changes_anything_through_the_api() {
+fn only_an_admin_changes_more_than_a_migration_through_the_api() {
     let cluster = start_cluster();
     let node = cluster.get_node("node1");
     let admin = create_credentials(&cluster, Role::Admin);
     let document = send_request(&node, &admin, "GET", "/openapi.json").1;
     let document: serde_json::Value = serde_json::from_str(&document).unwrap();
-    for role in [Role::Host, Role::Monitor] {
+    for role in [Role::Host, Role::Frontend, Role::Monitor] {
         let directory = create_credentials(&cluster, role);
         let (status, body) =
             send_request(&node, &directory, "DELETE", "/v1/volumes/disk?force=true");
@@ -54,22 +60,59 @@ fn only_an_admin_changes_anything_through_the_api() {
         assert_contains(&send_request(&node, &directory, "GET", "/metrics").1, "qvol_build_info");
         for (path, operations) in document["paths"].as_object().unwrap() {
             for method in operations.as_object().unwrap().keys().map(|key| key.to_uppercase()) {
-                let is_read = method == "GET" || path == "/v1/ok-to-stop";
+                // The next test checks each action of a command.
+                let is_allowed = method == "GET"
+                    || path == "/v1/ok-to-stop"
+                    || (path.ends_with("/commands") && role != Role::Monitor);
                 let status =
                     send_request(&node, &directory, &method, &path.replace("{name}", "disk")).0;
                 assert!(
-                    status != 0 && (status == 403) != is_read,
+                    status != 0 && (status == 403) != is_allowed,
                     "{role} {method} {path}: {status}"
                 );
             }
         }
     }
-    for role in [Role::Frontend, Role::NbdClient] {
-        let directory = create_credentials(&cluster, role);
-        assert_eq!(send_request(&node, &directory, "GET", "/v1/status").0, 0, "{role}");
-    }
+    let nbd_client = create_credentials(&cluster, Role::NbdClient);
+    assert_eq!(send_request(&node, &nbd_client, "GET", "/v1/status").0, 0);
     cluster.wait_until_healthy("disk");
     assert_eq!(send_request(&node, &admin, "PUT", "/v1/volumes/disk/scrub").0, 200);
+}
+
+#[test]
+fn a_hypervisor_declares_and_cancels_a_migration_and_runs_no_other_command() {
+    let cluster = start_cluster();
+    let node = cluster.get_node("node1");
+    let report = cluster.run_json(&["volume", "handover", "disk"]);
+    let export = report["guest_export"].as_str().unwrap();
+    let uri = cluster.get_uri("node1", export);
+    let _guest = cluster.spawn("guest", &mut build_qemu_io_command(&uri, &["sleep 90000"]));
+    wait_until("the guest is the writer", || cluster.show_volume("disk")["writer"] == "node1");
+    for role in [Role::Host, Role::Frontend] {
+        let machine = cluster.get_directory().join(format!("{role}-machine"));
+        let directory = machine.join(format!("credentials/{role}"));
+        copy_credentials(&create_credentials(&cluster, role), &directory);
+        fs::copy(cluster.get_config_path(), machine.join("qvol.toml")).unwrap();
+        for options in [&["--from", export][..], &["--cancel"]] {
+            let arguments = [&["volume", "migrate", "disk"], options].concat();
+            run_command(
+                cluster.build_command(&arguments).env("QVOL_CONFIG", machine.join("qvol.toml")),
+            );
+        }
+        let version = send_request(&node, &directory, "GET", "/v1/volumes/disk/version").1;
+        for action in [
+            r#""delete""#,
+            r#""force_delete""#,
+            r#""fence_writer""#,
+            r#"{"handover": {}}"#,
+            r#"{"unfence": []}"#,
+            r#"{"set_limits": {"iops": 100}}"#,
+        ] {
+            let body = format!(r#"{{"id": "1", "expected": {version}, "action": {action}}}"#);
+            let mut curl = build_request(&node, &directory, "POST", "/v1/volumes/disk/commands");
+            assert_contains(&run_command(curl.args(["--json", &body])), r#""kind":"forbidden""#);
+        }
+    }
 }
 
 #[test]

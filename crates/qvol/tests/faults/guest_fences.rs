@@ -11,12 +11,12 @@ fn second_guest_on_the_same_node_is_refused_until_the_first_has_quit() {
         [&["--node", "node1"][..], &["--node", "node1", "--tcp"]].iter().enumerate()
     {
         let mut first = Guest::start(&cluster, &format!("first{index}"), options);
-        let mut second = Guest::start(&cluster, &format!("second{index}"), options);
         first.write_block(1);
-        second.assert_write_fails(NOT_PERMITTED);
+        assert_start_fails(&cluster, options, "in use");
         first.assert_block(1);
         first.write_block(2);
         first.quit();
+        let mut second = Guest::start(&cluster, &format!("second{index}"), options);
         second.write_block(3);
         second.quit();
     }
@@ -24,16 +24,14 @@ fn second_guest_on_the_same_node_is_refused_until_the_first_has_quit() {
 
 #[test]
 fn second_process_with_the_same_options_is_refused_until_the_first_is_killed() {
-    // So only a proof of death can end the first one's role.
-    let cluster = start_cluster(&["writer_wait=3s", "writer_timeout=60s"]);
+    let cluster = start_cluster(&[]);
     let options = ["--node", "node1", "--client-id", "vm"];
     let mut first = Guest::start(&cluster, "first", &options);
-    let mut second = Guest::start(&cluster, "second", &options);
     first.write_block(1);
-    second.assert_write_fails(NOT_PERMITTED);
+    assert_start_fails(&cluster, &options, "in use by process");
     first.write_block(2);
     drop(first);
-    second.write_block(3);
+    Guest::start(&cluster, "second", &options).write_block(3);
 }
 
 #[test]
@@ -44,7 +42,7 @@ fn idle_guest_keeps_its_volume_through_a_restart_and_never_reaches_its_successor
         old.write_block(1);
         cluster.control_nodes(fault, &[node]);
         cluster.control_nodes("start", &[node]);
-        // A writer that has been away for longer than `writer_timeout` still owns the volume.
+        // A writer that has been away for longer than any lease still owns the volume.
         run_qemu_io(&cluster.get_uri(node, "disk"), &["sleep 4000"]);
         assert_contains(&cluster.run_failing(&["volume", "delete", "disk"]), "--force");
 
@@ -68,7 +66,7 @@ fn guest_stays_fenced_after_a_handover_when_its_node_returns_and_its_successors_
 
     cluster.control_nodes("kill", &["node1"]);
     cluster.control_nodes("start", &["node4"]);
-    old.assert_write_fails(NOT_PERMITTED);
+    old.assert_write_waits();
     cluster.control_nodes("start", &["node1"]);
     new.assert_block(2);
     new.write_block(3);
@@ -85,23 +83,26 @@ fn guest_stays_fenced_when_a_new_machine_has_taken_its_paused_hosts_name() {
 }
 
 fn check_replaced_host(fault: &str, recovery: &str) {
-    let cluster = start_cluster(&[]);
+    let cluster = start_cluster(&["writer_wait=3s"]);
     let mut old = Guest::start(&cluster, "old", &["--node", "node4"]);
     old.write_block(1);
     cluster.control_nodes(fault, &["node4"]);
     let replacement = start_replacement_node(&cluster, "node4");
-    let mut new =
-        Guest::start(&cluster, "new", &["--socket", replacement.socket.to_str().unwrap()]);
+    let options = ["--socket", replacement.socket.to_str().unwrap()];
+    assert_start_fails(&cluster, &options, "in use");
+    cluster.run(&["volume", "handover", "disk"]);
+    let mut new = Guest::start(&cluster, "new", &options);
     new.write_block(2);
 
     cluster.control_nodes(recovery, &["node4"]);
-    old.start_write(0xee);
     wait_until("status reports the two nodes", || {
         cluster.run_json(&["status"])["problems"].to_string().contains("duplicate_node")
     });
+    // The refused node closes its connections once.
+    run_qemu_io(&cluster.get_uri("node4", "disk"), &["read -P 2 0 4k"]);
+    old.assert_write_waits();
     new.assert_block(2);
     new.write_block(3);
-    assert_contains(&old.wait_for_output(), NOT_PERMITTED);
     run_qemu_io(&cluster.get_uri("node4", "disk"), &["read -P 3 0 4k"]);
 
     drop(replacement);
@@ -170,33 +171,35 @@ fn guest_stays_fenced_when_attach_restarts_in_other_pid_namespaces() {
     let mut plain = Guest::spawn(&cluster, "plain", &["--image-opts", &plain_options]);
     plain.write_block(1);
     drop(attach);
+    cluster.run(&["volume", "handover", "disk"]);
     run_qemu_io(&cluster.get_uri("node1", "disk"), &["write -P 2 0 4k"]);
 
     for _ in 0..2 {
         let container = start_container(&cluster);
         // Time for the server to take a process that it cannot see for dead.
         run_qemu_io(&container.get_uri("disk@reader"), &["sleep 2000"]);
-        printed.assert_write_fails(NOT_PERMITTED);
+        printed.assert_write_waits();
         plain.assert_write_fails(NOT_PERMITTED);
     }
     run_qemu_io(&cluster.get_uri("node1", "disk"), &["read -P 2 0 4k"]);
 }
 
 #[test]
-fn attach_in_a_container_serves_a_new_guest_once_the_fenced_one_has_exited() {
+fn attach_in_a_container_serves_a_new_guest_once_the_old_one_has_exited() {
     if !check_root() {
         return;
     }
     let cluster = start_cluster(&[]);
     let mut container = start_container(&cluster);
     let socket = container.socket.to_str().unwrap().to_owned();
-    let mut old = Guest::start(&cluster, "old", &["--socket", &socket]);
+    let options = ["--socket", &socket];
+    let mut old = Guest::start(&cluster, "old", &options);
     old.write_block(1);
     drop(container);
-    run_qemu_io(&cluster.get_uri("node1", "disk"), &["write -P 2 0 4k"]);
     container = start_container(&cluster);
-    old.assert_write_fails(NOT_PERMITTED);
+    assert_start_fails(&cluster, &options, "in use");
+    old.write_block(2);
     drop(old);
-    Guest::start(&cluster, "new", &["--socket", &socket]).write_block(3);
+    Guest::start(&cluster, "new", &options).write_block(3);
     drop(container);
 }

@@ -1,9 +1,6 @@
 //! TCP guests that go silent or migrate.
 
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
+use std::{thread, time::Duration};
 
 use qvol_nbd::wire::CMD_READ;
 
@@ -14,30 +11,32 @@ use crate::{
 };
 
 const EPERM: u32 = 1;
-const WRITER_TIMEOUT: Duration = Duration::from_secs(3);
+const OUTAGE_DURATION: Duration = Duration::from_secs(6);
 
 #[test]
-fn silent_guest_is_displaced_after_the_writer_timeout_and_stays_fenced() {
+fn silent_writer_keeps_the_role_until_a_handover_and_stays_fenced() {
     if !check_root() {
         return;
     }
     let network = Network::enter();
-    let cluster = start_cluster(&[]);
+    let cluster = start_cluster(&["writer_wait=6s"]);
     let [node1, node2] = ["node1", "node2"].map(|name| cluster.get_node(name));
     for (machine, export) in [(2, print_guest_export(&cluster)), (3, "disk".to_owned())] {
         let mut old = open_from_machine(&node1, machine, &export);
-        let mut new = RawClient::open(&node2, Transport::Unix, &print_guest_export(&cluster));
         old.write_block(0, 1);
-        let start = Instant::now();
         network.drop_from_port(old.get_local_port(), "");
-        new.write_block(0, 2);
-        let elapsed = start.elapsed();
-        assert!((WRITER_TIMEOUT / 2..WRITER_TIMEOUT * 2).contains(&elapsed), "{elapsed:?}");
-        new.disconnect();
+        let mut rival = RawClient::open(&node2, Transport::Unix, "disk@rival");
+        assert_eq!(rival.run_request(&encode_write(0, 2, 4096)), EPERM);
+        cluster.run(&["volume", "handover", "disk"]);
+        rival.write_block(0, 2);
+        rival.disconnect();
 
         network.heal();
-        let mut reconnected = open_from_machine(&node1, machine, &export);
-        assert_eq!(reconnected.run_request(&encode_write(0, 3, 4096)), EPERM);
+        assert_eq!(old.run_request(&encode_write(0, 3, 4096)), EPERM);
+        if export == "disk" {
+            let mut reconnected = open_from_machine(&node1, machine, &export);
+            assert_eq!(reconnected.run_request(&encode_write(0, 3, 4096)), EPERM);
+        }
         assert_eq!(RawClient::open(&node2, Transport::Unix, "disk").read_block(0), 2);
     }
 }
@@ -53,7 +52,7 @@ fn sole_guest_survives_a_network_outage_and_is_not_silent_afterwards() {
     let mut guest = open_from_machine(&node, 2, &print_guest_export(&cluster));
     guest.write_block(0, 1);
     network.drop_from_port(guest.get_local_port(), "");
-    thread::sleep(WRITER_TIMEOUT * 2);
+    thread::sleep(OUTAGE_DURATION);
     network.heal();
     guest.write_block(0, 2);
 
@@ -62,8 +61,7 @@ fn sole_guest_survives_a_network_outage_and_is_not_silent_afterwards() {
     guest.write_block(0, 4);
 }
 
-/// The kernel probes a closed window at growing intervals, so it hears nothing for longer than
-/// `writer_timeout`.
+/// The kernel probes a closed window at growing intervals, so it hears nothing for seconds.
 #[test]
 fn paused_guest_whose_kernel_answers_is_not_silent() {
     let cluster = start_cluster(&["writer_wait=12s"]);
@@ -91,9 +89,10 @@ fn guest_migrates_away_and_back_after_its_node_restarted() {
         guest = open_from_machine(&home, 2, &export);
         assert_eq!(guest.read_block(0), value);
 
+        let mut name = export.clone();
         for (machine, node) in [(3, &away), (2, &home)] {
-            let mut source =
-                std::mem::replace(&mut guest, open_from_machine(node, machine, &export));
+            name = declare_migration(&cluster, &name);
+            let mut source = std::mem::replace(&mut guest, open_from_machine(node, machine, &name));
             if is_post_copy {
                 guest.write_block(0, value + machine);
                 assert_eq!(source.run_request(&encode_header(CMD_READ, 0, 4096)), EPERM);

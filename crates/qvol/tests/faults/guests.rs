@@ -4,6 +4,8 @@ use std::{
     io::{self, PipeWriter, Write},
     net::{Ipv4Addr, SocketAddr},
     process::Command,
+    thread,
+    time::Duration,
 };
 
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
@@ -11,6 +13,8 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use crate::{common::*, raw_client::RawClient};
 
 pub const NOT_PERMITTED: &str = "Operation not permitted";
+/// Covers the reconnections that QEMU tries at once, and after 1 and 3 s.
+const RECONNECTION_TIME: Duration = Duration::from_secs(4);
 const PROMPT: &str = "qemu-io> ";
 
 /// Starts four nodes with the volume `disk` on the first three.
@@ -26,7 +30,23 @@ fn print_blockdev(cluster: &TestCluster, uri_options: &[&str]) -> String {
     report["qemu_arguments"][1].as_str().unwrap().to_owned()
 }
 
-/// Returns the export name in the options of a new guest.
+/// Asserts that the handshake of a guest with `uri_options` is refused with `expected_error`.
+#[track_caller]
+pub fn assert_start_fails(cluster: &TestCluster, uri_options: &[&str], expected_error: &str) {
+    // With a timeout, QEMU would retry for that long.
+    let blockdev =
+        print_blockdev(cluster, uri_options).replace("open-timeout=30", "open-timeout=0");
+    let error = run_failing_command(Command::new("qemu-io").args(["--image-opts", &blockdev]));
+    assert_contains(&error, expected_error);
+}
+
+/// Declares a migration of the guest `source`, and returns its destination's export name.
+pub fn declare_migration(cluster: &TestCluster, source: &str) -> String {
+    let report = cluster.run_json(&["volume", "migrate", "disk", "--from", source]);
+    report["guest_export"].as_str().unwrap().to_owned()
+}
+
+/// Returns the export name in the options of the volume's guest.
 pub fn print_guest_export(cluster: &TestCluster) -> String {
     let blockdev = print_blockdev(cluster, &[]);
     blockdev.split(',').find_map(|option| option.strip_prefix("export=")).unwrap().to_owned()
@@ -107,6 +127,17 @@ impl Guest {
     pub fn assert_write_fails(&mut self, expected_error: &str) {
         self.start_write(0xee);
         assert_contains(&self.wait_for_output(), expected_error);
+    }
+
+    /// A fenced guest's reconnection is refused, so its write gets no answer, now or later.
+    #[track_caller]
+    pub fn assert_write_waits(&mut self) {
+        if self.process.read_log().matches(PROMPT).count() > self.command_count {
+            self.start_write(0xee);
+        }
+        thread::sleep(RECONNECTION_TIME);
+        let log = self.process.read_log();
+        assert_eq!(log.matches(PROMPT).count(), self.command_count, "{log}");
     }
 
     #[track_caller]

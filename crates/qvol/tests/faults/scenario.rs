@@ -18,7 +18,7 @@ use crate::common::*;
 
 /// The promised limit on the time from a majority's return until the volume is writable.
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
-/// Long enough for several elections, and for a forced change of the writer.
+/// Long enough for several elections.
 pub const OUTAGE_DURATION: Duration = Duration::from_secs(4);
 pub const REPLICA_NODES: [&str; 3] = ["node1", "node2", "node3"];
 /// The name of the first volume.

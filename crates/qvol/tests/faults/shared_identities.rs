@@ -1,29 +1,31 @@
 //! Clients whose processes and connections do not correspond one to one.
 
-use std::{net::Ipv4Addr, os::unix::process::CommandExt, process::Command, thread, time::Duration};
+use std::{os::unix::process::CommandExt, process::Command, thread, time::Duration};
 
-use qvol_nbd::{Errno, wire::CMD_READ};
+use qvol_nbd::Errno;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::{
     common::*,
     guests::*,
-    raw_client::{RawClient, Transport, encode_header, encode_write},
+    raw_client::{RawClient, Transport, encode_write},
 };
 
 const EPERM: u32 = Errno::Permission as u32;
 
 #[test]
-fn tool_with_the_guests_options_does_not_let_a_second_guest_write() {
+fn tool_with_the_guests_options_does_not_let_another_client_write() {
     let cluster = start_cluster(&["writer_wait=4s"]);
     let [node1, node2] = ["node1", "node2"].map(|name| cluster.get_node(name));
     let export = print_guest_export(&cluster);
     let mut guest = RawClient::open(&node1, Transport::Tcp, &export);
     guest.write_block(0, 1);
     let uri = cluster.get_tcp_uri("node1", &export);
-    run_command(Command::new("qemu-img").args(["info", "-f", "raw", &uri]));
+    let error = run_failing_command(Command::new("qemu-img").args(["info", "-f", "raw", &uri]));
+    assert_contains(&error, "in use");
 
-    let mut second = RawClient::open(&node2, Transport::Unix, &print_guest_export(&cluster));
+    assert_start_fails(&cluster, &["--node", "node2"], "in use");
+    let mut second = RawClient::open(&node2, Transport::Unix, "disk");
     assert_eq!(second.run_request(&encode_write(0, 2, 4096)), EPERM);
     guest.write_block(0, 3);
 }
@@ -62,47 +64,42 @@ fn socket_that_outlives_its_process_keeps_the_role_through_a_pause_of_its_node()
 }
 
 #[test]
-fn socket_that_outlives_its_process_is_refused_once_a_rival_on_its_machine_has_the_role() {
+fn socket_that_outlives_its_process_is_refused_after_a_handover() {
     let cluster = start_cluster(&[]);
-    for export in ["disk".to_owned(), print_guest_export(&cluster)] {
+    for export in [print_guest_export(&cluster), "disk".to_owned()] {
         let mut writer = open_inherited_socket(&cluster.get_node("node4"), &export);
         writer.write_block(0, 1);
         let mut rival = RawClient::open(&cluster.get_node("node2"), Transport::Unix, "disk");
         cluster.control_nodes("pause", &["node4"]);
+        cluster.run(&["volume", "handover", "disk"]);
         rival.write_block(0, 2);
         cluster.control_nodes("resume", &["node4"]);
         rival.disconnect();
-        // A read that was under way may succeed, until the node has the new config.
-        wait_until("reads are refused", || {
-            let error = writer.run_request(&encode_header(CMD_READ, 0, 4096));
-            writer.receive_bytes(if error == 0 { 4096 } else { 0 });
-            error == EPERM
-        });
         assert_eq!(writer.run_request(&encode_write(0, 3, 4096)), EPERM, "{export}");
     }
 }
 
 #[test]
-fn many_plain_clients_share_the_role_and_status_warns_when_512_are_fenced() {
-    let cluster = start_cluster(&["writer_wait=10s"]);
+fn status_warns_when_256_clients_are_fenced() {
+    let cluster = start_cluster(&[]);
     let node = cluster.get_node("node1");
     let has_warning = || {
         let output = cluster.build_command(&["status", "--json"]).output().unwrap();
         String::from_utf8_lossy(&output.stdout).contains("too_many_fences")
     };
-    let mut addresses =
-        (2..).map(|index| Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + index));
-    for _ in 0..4 {
+    // Plain Unix tools share the role. Each stays fenced for as long as its socket is open.
+    let mut clients = Vec::new();
+    for _ in 0..2 {
         assert!(!has_warning());
-        let open_client = |address| open_from_address(&node, address, "disk");
-        let mut clients = Vec::from_iter(addresses.by_ref().take(128).map(open_client));
-        clients.iter_mut().for_each(|client| client.send_bytes(&encode_write(0, 1, 4096)));
-        for client in &mut clients {
-            assert_eq!(client.receive_bytes(16)[4..8], [0; 4], "a write failed");
+        for _ in 0..128 {
+            let mut client = open_inherited_socket(&node, "disk");
+            client.write_block(0, 1);
+            clients.push(client);
         }
         cluster.run(&["volume", "handover", "disk"]);
     }
     assert!(has_warning());
-    cluster.run(&["volume", "unfence", "disk", "127.0.0.3"]);
+    let volume = cluster.show_volume("disk");
+    cluster.run(&["volume", "unfence", "disk", volume["fenced_clients"][0].as_str().unwrap()]);
     assert!(!has_warning());
 }

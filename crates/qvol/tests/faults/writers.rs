@@ -36,11 +36,13 @@ fn second_writer_waits_for_a_handover_or_a_disconnection() {
     assert_blocked(&second);
     assert_serving(&first);
 
-    scenario.run(&["volume", "handover", VOLUME, "--to", "node4"]);
+    scenario.run(&["volume", "handover", VOLUME]);
     assert_serving(&second);
     assert_fenced(&first);
-    scenario.run(&["volume", "handover", VOLUME, "--to", "node1"]);
+    scenario.run(&["volume", "handover", VOLUME]);
     assert_fenced(&second);
+    scenario.run(&["volume", "unfence", VOLUME, "node1"]);
+    wait_until("the first client writes", || first.finish_phase().unwrap().write_count > 0);
     first.finish_phase().unwrap();
     assert_serving(&first);
     second.stop(Duration::ZERO).unwrap();
@@ -108,6 +110,7 @@ fn named_client_on_a_unix_socket_stays_fenced_after_its_process_exits() {
         read.output().unwrap().status.success()
     });
     cluster.control_nodes("pause", &["node4"]);
+    cluster.run(&["volume", "handover", VOLUME]);
     run_qemu_io(&get_uri("node1", "new"), &["write -P 2 0 4k"]);
     drop(old_client);
     cluster.control_nodes("resume", &["node4"]);
@@ -117,6 +120,6 @@ fn named_client_on_a_unix_socket_stays_fenced_after_its_process_exits() {
     let output = build_write("old").output().unwrap();
     assert_contains(&String::from_utf8_lossy(&output.stdout), "Operation not permitted");
     run_qemu_io(&get_uri("node4", "other"), &["read -P 2 0 4k", "write -P 3 0 4k"]);
-    cluster.run(&["volume", "handover", VOLUME, "--client", "old"]);
+    cluster.run(&["volume", "unfence", VOLUME, "old"]);
     run_command(&mut build_write("old"));
 }

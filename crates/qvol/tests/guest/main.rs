@@ -70,17 +70,15 @@ fn ext4_stays_writable_and_consistent_through_faults_and_live_migration() {
     guest.wait_for_progress("its own node restarted");
 
     // The latest point at which libvirt aborts: the destination has everything, and has not run.
-    let disk_options = print_disk_options(&cluster, &["--node", "node4"]);
-    let mut aborted =
-        Guest::start(&cluster, cache, "aborted", &format!("{disk_options} -S -incoming defer"));
+    let options = declare_migration(&cluster, &disk_options, "node4") + " -S -incoming defer";
+    let mut aborted = Guest::start(&cluster, cache, "aborted", &options);
     guest.migrate(&mut aborted, Migration::PreCopy);
     drop(aborted);
     guest.run_monitor_command("cont", json!({}));
     guest.wait_for_progress("an aborted migration");
 
-    let disk_options = print_disk_options(&cluster, &["--node", "node5"]);
-    let mut destination =
-        Guest::start(&cluster, cache, "destination", &format!("{disk_options} -S -incoming defer"));
+    let options = declare_migration(&cluster, &disk_options, "node5") + " -S -incoming defer";
+    let mut destination = Guest::start(&cluster, cache, "destination", &options);
     guest.migrate(&mut destination, Migration::PreCopy);
     destination.run_monitor_command("cont", json!({}));
     guest.process.send_signal(rustix::process::Signal::TERM);
@@ -100,11 +98,11 @@ fn guest_writes_during_post_copy_migration() {
     }
     let (cluster, image) = start_cluster(&["--nodes", "4"]);
     run_command(Command::new("nbdcopy").arg(&image).arg(cluster.get_uri("node1", "disk")));
-    let print_options = |node| print_disk_options(&cluster, &["--node", node, "--client-id", "vm"]);
-    let mut source = Guest::start(&cluster, cache, "source", &print_options("node1"));
+    let disk_options = print_disk_options(&cluster, &["--node", "node1"]);
+    let mut source = Guest::start(&cluster, cache, "source", &disk_options);
     source.wait_for_progress("booting");
 
-    let options = format!("{} -incoming defer", print_options("node4"));
+    let options = declare_migration(&cluster, &disk_options, "node4") + " -incoming defer";
     let mut destination = Guest::start(&cluster, cache, "destination", &options);
     source.migrate(&mut destination, Migration::PostCopy);
     destination.wait_for_progress("a post-copy migration");

@@ -20,6 +20,12 @@ pub fn print_disk_options(cluster: &TestCluster, uri_options: &[&str]) -> String
     cluster.run(&arguments).trim().to_owned()
 }
 
+/// Declares the migration of the guest with `source_options`, and returns the destination's options.
+pub fn declare_migration(cluster: &TestCluster, source_options: &str, node: &str) -> String {
+    let source = find_option(source_options, "export");
+    cluster.run(&["volume", "migrate", "disk", "--from", source, "--node", node]).trim().to_owned()
+}
+
 /// Returns the first value of `key` in QEMU's `options`.
 pub fn find_option<'a>(options: &'a str, key: &str) -> &'a str {
     options.split(',').find_map(|option| option.strip_prefix(key)?.strip_prefix('=')).unwrap()

@@ -1,5 +1,6 @@
 """A Linux guest on two libvirt hosts with the packaged hook. Nobody declares anything, and the store is down."""
 
+import re
 import time
 
 from harness.dev_cluster import DevCluster
@@ -35,6 +36,9 @@ class Site:
                 cluster.read_json(f"volume uri {name} {options}")["libvirt_xml"]
             )
         disks[-1] = disks[-1].replace("</disk>", "<readonly/></disk>")
+        if "--tcp" in endpoint:
+            # The hosts have one address, so they would be one client under a guest's name.
+            disks[-1] = re.sub(r"@[\w-]+", "", disks[-1])
         self.domain_path = write_domain("vm", "\n".join(disks))
         run_command("nbdcopy", create_image(), cluster.get_uri("node3"))
         cluster.run_cli("dev store kill")

@@ -154,8 +154,8 @@ pub fn record_snapshots() -> Vec<(Cluster, Vec<Packet>)> {
     }
     let call_volume = |call| Call::Volume((&config).into(), call);
     run_call(&mut cluster, call_volume(VolumeCall::Resize { size_bytes: 2 << 20 }));
-    let client = ClientId::Process { boot_id: String::new(), pid: 1, start_time: 1 };
-    cluster.get_node(FRONTEND).open_connection(CONNECTION, "disk".into(), client);
+    let client = ClientId { name: ClientName::Plain, peer: Peer::Process(ProcessId::default()) };
+    cluster.get_node(FRONTEND).open_connection(CONNECTION, "disk".into(), client, None);
     cluster.run_steps(8, &mut |_| {});
     cluster.submit_requests();
     run_call(&mut cluster, call_volume(VolumeCall::Move { from: ids[0], to: Some(ids[3]) }));

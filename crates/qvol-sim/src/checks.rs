@@ -22,8 +22,8 @@ impl World {
             .unwrap_or_else(|| panic!("request {request} has no answer after {REQUEST_TIMEOUT:?}"))
     }
 
-    /// Runs one request, and panics unless it succeeds. Only a client with an ID may have to
-    /// reconnect, since only its connections can be superseded.
+    /// Runs one request, and panics unless it succeeds. A process on a Unix socket must not have
+    /// to reconnect.
     #[track_caller]
     pub fn check_success(
         &mut self,
@@ -37,8 +37,8 @@ impl World {
         });
         let request = self.find_last_attempt(first);
         assert!(
-            request == first || self.get_identity(client).has_id(),
-            "request {first} of a client without an ID lost its connection"
+            request == first || !self.get_identity(client).is_process(),
+            "request {first} of a process on a Unix socket lost its connection"
         );
         let outcome = &self.get_request(request).outcome;
         assert!(

@@ -3,19 +3,19 @@
 use std::collections::BTreeMap;
 
 use qvol_core::{
-    Call, ClientId, CommandAction, CommandId, CommandOutcome, DeleteCondition, HostCall, NodeId,
-    ReplicaAction, ReplicaId, ReplicaVersion, VolumeCall, VolumeId,
+    Call, CommandAction, CommandId, CommandOutcome, DeleteCondition, HostCall, ReplicaAction,
+    ReplicaId, ReplicaVersion, VolumeCall, VolumeId,
 };
 
 use crate::history::Tick;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum CommandKind {
-    /// Without a target, this is also the first half of a forced delete.
-    Handover {
-        to: Option<NodeId>,
-        client: Option<ClientId>,
-    },
+    Handover,
+    /// The first half of a forced delete.
+    FenceWriter,
+    /// A declaration or its cancellation.
+    Migration,
     Delete(DeleteCondition),
     Recover {
         source: ReplicaId,
@@ -39,6 +39,13 @@ pub(crate) struct IssuedCommand {
 }
 
 impl IssuedCommand {
+    pub fn may_fence(&self) -> bool {
+        matches!(
+            self.kind,
+            CommandKind::Handover | CommandKind::FenceWriter | CommandKind::Migration
+        )
+    }
+
     pub fn may_be_applied(&self) -> bool {
         !self.has_failed
     }
@@ -51,11 +58,10 @@ fn parse_call(call: &Call) -> Option<(CommandId, VolumeId, Option<CommandKind>)>
         Call::Volume(location, VolumeCall::Command(command)) => {
             let kind = match command.action.clone() {
                 CommandAction::Delete(condition) => Some(CommandKind::Delete(condition)),
-                CommandAction::FenceWriter => {
-                    Some(CommandKind::Handover { to: None, client: None })
-                }
-                CommandAction::Handover { to, client } => {
-                    Some(CommandKind::Handover { to, client })
+                CommandAction::FenceWriter => Some(CommandKind::FenceWriter),
+                CommandAction::Handover { .. } => Some(CommandKind::Handover),
+                CommandAction::Migrate { .. } | CommandAction::CancelMigration => {
+                    Some(CommandKind::Migration)
                 }
                 CommandAction::Unfence(_) | CommandAction::SetLimits(_) | CommandAction::Cancel => {
                     None

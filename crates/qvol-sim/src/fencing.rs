@@ -1,21 +1,18 @@
-//! Derives from the fencing rules by when each write must have taken effect, if it ever does.
+//! Checks the invariants of the writer role, and derives from them by when each write must have
+//! taken effect, if it ever does.
 //!
 //! A plain linearizability check lets an unanswered write land at any later time, so it would accept
 //! a zombie that overwrites its successor.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
-use qvol_core::{ConnectionId, VolumeId};
+use qvol_core::{ConnectionId, IoError, Refusal, VolumeId};
 
 use crate::{
     ClientIndex, Outcome, Request,
     commands::{CommandKind, IssuedCommand},
     history::{History, Tick},
 };
-
-/// What a fence applies to: a client and, unless it has an ID, how often it has chosen to reconnect.
-/// A plain client that closes its connection gives up the role or the fence.
-type Holder = (ClientIndex, usize);
 
 /// A write that takes effect before `deadline` or, unless it is certain, never.
 #[derive(Clone, Copy)]
@@ -28,134 +25,192 @@ pub(crate) struct BoundedWrite<'a> {
 /// A write that was sent, and its connection.
 type SentWrite<'a> = (&'a Request, ConnectionId);
 
-/// The fencing rules, applied to the writes of one volume.
-struct Fencing<'a> {
+/// The writer rules, applied to the requests of one volume.
+pub(crate) struct Fencing<'a> {
     history: &'a History,
+    volume: VolumeId,
     /// In the order of their acknowledgements.
     acknowledged: Vec<SentWrite<'a>>,
-    /// Those that may have taken effect.
-    handovers: Vec<&'a IssuedCommand>,
-    /// Each range starts before the holder lost the role to another, and ends after that.
-    displacements: BTreeMap<Holder, Vec<Range<Tick>>>,
+    /// When each client, and each connection, first had a write acknowledged.
+    first_client_writes: BTreeMap<ClientIndex, Tick>,
+    first_connection_writes: BTreeMap<ConnectionId, Tick>,
+    /// When each client sent its first request. A guest's memory is valid from then.
+    first_requests: BTreeMap<ClientIndex, Tick>,
 }
 
 impl<'a> Fencing<'a> {
-    fn new(history: &'a History, volume: VolumeId) -> Self {
+    pub fn new(history: &'a History, volume: VolumeId) -> Self {
         let mut acknowledged = Vec::from_iter(history.list_sent_writes(volume));
         acknowledged.retain(|(write, _)| write.outcome == Some(Outcome::Written));
         acknowledged.sort_by_key(|(write, _)| write.ticks.end);
-        let handovers = history.list_handovers(volume).collect();
-        let mut fencing = Self { history, acknowledged, handovers, displacements: BTreeMap::new() };
-        fencing.displacements = fencing.list_displacements();
-        fencing
+        // Of equal keys, a map keeps the last.
+        let writes = acknowledged.iter().rev();
+        let requests = history.requests.iter().filter(|request| request.volume == volume);
+        let mut starts = Vec::from_iter(requests.map(|it| (it.client, it.ticks.start)));
+        starts.sort_by_key(|(_, tick)| std::cmp::Reverse(*tick));
+        Self {
+            history,
+            volume,
+            first_client_writes: writes.clone().map(|(it, _)| (it.client, it.ticks.end)).collect(),
+            first_connection_writes: writes.map(|(it, id)| (*id, it.ticks.end)).collect(),
+            first_requests: starts.into_iter().collect(),
+            acknowledged,
+        }
     }
 
-    fn get_holder(&self, id: ConnectionId) -> Holder {
-        let connection = self.history.get_connection(id);
-        let is_plain = !self.history.get_identity(id).has_id();
-        (connection.client, if is_plain { connection.earlier_hang_up_count } else { 0 })
+    fn is_same_group(&self, first: ConnectionId, second: ConnectionId) -> bool {
+        let get_group = |id| {
+            let identity = self.history.get_identity(id);
+            let tag = identity.is_tcp.then_some((identity.machine, identity.suffix));
+            let is_shared = !identity.has_id() && (!identity.is_tcp || identity.suffix != 0);
+            is_shared.then_some((self.history.get_connection(id).node, tag))
+        };
+        first == second || (get_group(first).is_some() && get_group(first) == get_group(second))
     }
 
-    /// Only one client with an ID, or the plain clients of one frontend, hold the role at a time.
-    fn may_share_role(&self, first: ConnectionId, second: ConnectionId) -> bool {
-        let is_plain = |id| !self.history.get_identity(id).has_id();
-        let get_node = |id| self.history.get_connection(id).node;
-        self.get_holder(first) == self.get_holder(second)
-            || (is_plain(first) && is_plain(second) && get_node(first) == get_node(second))
-    }
-
-    /// Returns the first write to be acknowledged that started after `tick`, on a connection that
-    /// `is_eligible` accepts.
-    fn find_successor(
+    /// Returns the end of the first write to be acknowledged that started after `tick`, on a
+    /// connection that `is_eligible` accepts.
+    fn find_later_write(
         &self,
         tick: Tick,
         is_eligible: impl Fn(ConnectionId) -> bool,
-    ) -> Option<&'a Request> {
+    ) -> Option<Tick> {
         let start = self.acknowledged.partition_point(|(write, _)| write.ticks.end < tick);
         let mut later = self.acknowledged[start..].iter();
-        later.find(|(write, id)| write.ticks.start > tick && is_eligible(*id)).map(|found| found.0)
+        let found = later.find(|(write, id)| write.ticks.start > tick && is_eligible(*id));
+        found.map(|(write, _)| write.ticks.end)
     }
 
-    fn list_displacements(&self) -> BTreeMap<Holder, Vec<Range<Tick>>> {
-        let mut displacements: BTreeMap<_, Vec<Range<Tick>>> = BTreeMap::new();
-        for (write, id) in &self.acknowledged {
-            let known = displacements.entry(self.get_holder(*id)).or_default();
-            if known.last().is_some_and(|last| write.ticks.end < last.start) {
-                continue;
-            }
-            let successor =
-                self.find_successor(write.ticks.end, |other| !self.may_share_role(*id, other));
-            let handovers = self.handovers.iter().filter(|handover| {
-                handover.is_done
-                    && handover.started_at > write.ticks.end
-                    && !self.may_name(handover, write.client)
-            });
-            let handovers = handovers.map(|handover| handover.started_at..handover.decided_at);
-            let candidates = handovers.chain(successor.map(|successor| successor.ticks.clone()));
-            let first = candidates.min_by_key(|ticks| ticks.end);
-            known.push(first.unwrap_or(Tick::MAX..Tick::MAX));
-        }
-        displacements
+    fn list_fencing_commands(&self) -> impl Iterator<Item = &'a IssuedCommand> {
+        self.history.commands.list_effective(self.volume).filter(|command| command.may_fence())
     }
 
-    fn may_name(&self, handover: &IssuedCommand, client: ClientIndex) -> bool {
-        match &handover.kind {
-            CommandKind::Handover { client: Some(named), .. } => {
-                *named == self.history.get_client(client).identity.build_client_id(client)
+    /// Whether `command` has fenced the client of connection `id` for good.
+    fn is_fenced_by(&self, id: ConnectionId, command: &IssuedCommand) -> bool {
+        let (client, identity) =
+            (self.history.get_connection(id).client, self.history.get_identity(id));
+        let is_earlier = |tick: Option<&Tick>| tick.is_some_and(|tick| *tick < command.started_at);
+        match command.kind {
+            CommandKind::Handover if identity.is_guest() => self.is_revoked_by(client, command),
+            CommandKind::FenceWriter if identity.is_guest() => {
+                is_earlier(self.first_client_writes.get(&client))
             }
-            CommandKind::Handover { to: Some(to), .. } => {
-                let mut connections = self.history.list_connections(client);
-                connections.any(|other| {
-                    other.node_id == *to && other.handshake.start < handover.decided_at
-                })
+            // A tool releases the role with its connection, and over TCP also with another one.
+            CommandKind::Handover | CommandKind::FenceWriter => {
+                is_earlier(self.first_connection_writes.get(&id))
+                    && (identity.is_process() || self.history.list_connections(client).count() == 1)
             }
             _ => false,
         }
     }
 
-    /// A displaced holder stays fenced, unless a later handover names its client.
-    fn find_fence(&self, (write, id): SentWrite) -> Option<Tick> {
-        let is_lifted = |displacement: &Range<Tick>| {
-            self.handovers.iter().any(|handover| {
-                handover.decided_at > displacement.start
-                    && (handover.started_at < write.ticks.end
-                        || write.outcome == Some(Outcome::Abandoned))
-                    && self.may_name(handover, write.client)
-            })
-        };
-        let displacements = self.displacements.get(&self.get_holder(id))?.iter();
-        displacements.filter(|ticks| !is_lifted(ticks)).map(|ticks| ticks.end).min()
+    /// Whether `client`, or a guest that has migrated to it, had the volume open before `handover`.
+    fn is_revoked_by(&self, client: ClientIndex, handover: &IssuedCommand) -> bool {
+        let mut connections = self.history.list_connections(client);
+        connections.any(|connection| connection.handshake.end < handover.started_at)
+            || self
+                .history
+                .get_client(client)
+                .source
+                .is_some_and(|it| self.is_revoked_by(it, handover))
     }
 
-    /// The write of a closed connection cannot follow a write that had to wait for its outcome.
+    fn find_fence(&self, id: ConnectionId) -> Option<Tick> {
+        let commands =
+            self.list_fencing_commands().filter(|it| it.is_done && self.is_fenced_by(id, it));
+        commands.map(|command| command.decided_at).min()
+    }
+
+    /// The write of a closed connection cannot follow a write outside its group, nor one of a
+    /// connection that opened after the node had seen the close.
     fn find_overtaking_write(&self, (write, id): SentWrite) -> Option<Tick> {
-        let connection = self.history.get_connection(id);
-        let must_wait = |other_id| {
-            let other = self.history.get_connection(other_id);
-            let is_opened_later = other.handshake.start > write.ticks.end;
-            // A node cannot know of a held hang-up. Connection numbers or a probe must order the two.
-            match (connection.was_held, self.history.get_identity(id).has_id()) {
-                (true, true) => {
-                    other.client != connection.client
-                        || other.handshake.start > connection.handshake.end
-                }
-                (true, false) => {
-                    is_opened_later
-                        || other.node != connection.node
-                        || !self.may_share_role(id, other_id)
-                }
-                (false, _) => is_opened_later || !self.may_share_role(id, other_id),
+        let was_held = self.history.get_connection(id).was_held;
+        self.find_later_write(write.ticks.end, |other| {
+            let is_opened_later =
+                self.history.get_connection(other).handshake.start > write.ticks.end;
+            !self.is_same_group(id, other) || (is_opened_later && !was_held)
+        })
+    }
+
+    /// Returns each write that was sent to the volume, with its deadline.
+    pub fn list_bounded_writes(&self) -> Vec<BoundedWrite<'a>> {
+        let mut fences = BTreeMap::new();
+        let bound_write = |(request, id): SentWrite<'a>| {
+            let end = match request.outcome {
+                Some(Outcome::Abandoned) => self.find_overtaking_write((request, id)),
+                _ => Some(request.ticks.end),
+            };
+            let fence = *fences.entry(id).or_insert_with(|| self.find_fence(id));
+            let deadline = end.into_iter().chain(fence).min().unwrap_or(Tick::MAX);
+            BoundedWrite {
+                request,
+                deadline,
+                is_certain: request.outcome == Some(Outcome::Written),
             }
         };
-        self.find_successor(write.ticks.end, must_wait).map(|successor| successor.ticks.end)
+        self.history.list_sent_writes(self.volume).map(bound_write).collect()
     }
 
-    fn get_deadline(&self, write: SentWrite) -> Tick {
-        let end = match write.0.outcome {
-            Some(Outcome::Abandoned) => self.find_overtaking_write(write),
-            _ => Some(write.0.ticks.end),
+    /// Returns from when the memory of `guest` lacks another client's write.
+    fn find_outdated_tick(&self, guest: ClientIndex) -> Option<Tick> {
+        let valid_at = *self.first_requests.get(&guest)?;
+        let record = self.history.get_client(guest);
+        let inherited = record.source.and_then(|it| self.find_outdated_tick(it));
+        // Two TCP guests with one name and address are one client.
+        let is_other = |id| {
+            let (other, identity) =
+                (self.history.get_connection(id).client, self.history.get_identity(id));
+            other != guest && !(identity.is_tcp && identity == record.identity)
         };
-        end.into_iter().chain(self.find_fence(write)).min().unwrap_or(Tick::MAX)
+        let by_guest = self.find_later_write(valid_at, |id| {
+            is_other(id) && self.history.get_identity(id).is_guest()
+        });
+        // Until a volume has a guest ID, its guests are only readers, and a tool may write beside them.
+        let by_tool = self
+            .first_client_writes
+            .get(&guest)
+            .and_then(|tick| self.find_later_write(*tick, is_other));
+        [inherited.filter(|tick| *tick < valid_at), by_guest, by_tool].into_iter().flatten().min()
+    }
+
+    /// Returns when `guest` was first refused after `tick`.
+    fn find_displacement(&self, guest: ClientIndex, tick: Tick) -> Option<Tick> {
+        let record = self.history.get_client(guest);
+        let id = record.identity.build_client_id(guest);
+        // Its own earlier connection may still seem open.
+        let refusals = record.refusals.iter().filter(|(_, refusal)| {
+            !matches!(refusal, Refusal::InUse(it) | Refusal::Unreachable(it) if it.client.may_be(&id))
+        });
+        let failures = self.history.requests.iter().filter(|request| {
+            request.client == guest && request.outcome == Some(Outcome::Failed(IoError::NotWriter))
+        });
+        let ticks = refusals.map(|(tick, _)| *tick).chain(failures.map(|it| it.ticks.end));
+        ticks.filter(|other| *other > tick).min()
+    }
+
+    /// Panics if a guest has written with outdated memory, or has lost the role without a command.
+    pub fn check_guests(&self) {
+        let is_guest = |client| self.history.get_client(client).identity.is_guest();
+        for (&guest, &first_write) in
+            self.first_client_writes.iter().filter(|(it, _)| is_guest(**it))
+        {
+            let outdated_at = self.find_outdated_tick(guest).unwrap_or(Tick::MAX);
+            for (write, _) in self.acknowledged.iter().filter(|(write, _)| write.client == guest) {
+                assert!(
+                    write.ticks.start < outdated_at,
+                    "a guest with outdated memory wrote {write:?}"
+                );
+            }
+            if let Some(tick) = self.find_displacement(guest, first_write) {
+                let mut commands = self.list_fencing_commands();
+                assert!(
+                    commands
+                        .any(|it| it.started_at < tick
+                            && it.decided_at > self.first_requests[&guest]),
+                    "client{guest} was displaced without a command"
+                );
+            }
+        }
     }
 }
 
@@ -166,30 +221,13 @@ impl History {
         writes.filter_map(|write| Some((write, write.connection?)))
     }
 
-    /// Returns each write that was sent to `volume`, with its deadline.
-    pub(crate) fn list_bounded_writes(&self, volume: VolumeId) -> Vec<BoundedWrite<'_>> {
-        let fencing = Fencing::new(self, volume);
-        let bound_write = |(request, id)| BoundedWrite {
-            request,
-            deadline: fencing.get_deadline((request, id)),
-            is_certain: request.outcome == Some(Outcome::Written),
-        };
-        self.list_sent_writes(volume).map(bound_write).collect()
-    }
-
-    pub(crate) fn list_handovers(&self, volume: VolumeId) -> impl Iterator<Item = &IssuedCommand> {
-        let commands = self.commands.list_effective(volume);
-        commands.filter(|command| matches!(command.kind, CommandKind::Handover { .. }))
-    }
-
-    /// Whether anything before `tick` can have taken the writer role from `client`.
+    /// Whether anything before `tick` can have kept the writer role from `client`.
     pub(crate) fn has_rival(&self, volume: VolumeId, client: ClientIndex, tick: Tick) -> bool {
         let mut writes = self.list_sent_writes(volume).filter(|write| write.0.ticks.start < tick);
         let first_node = self.list_connections(client).next().map(|connection| connection.node);
         let has_id = self.get_client(client).identity.has_id();
         writes.any(|(write, id)| {
             write.client != client || !(has_id || Some(self.get_connection(id).node) == first_node)
-        }) || self.list_handovers(volume).any(|handover| handover.started_at < tick)
-            || self.commands.find_recovery(volume).is_some()
+        }) || self.commands.list_effective(volume).any(|it| it.may_fence() && it.started_at < tick)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use qvol_core::{ConnectionId, IoError, IoReply, IoRequest, NodeId, Segment, VolumeId};
+use qvol_core::{ConnectionId, IoError, IoReply, IoRequest, Refusal, Segment, VolumeId};
 
 use crate::{
     ClientIdentity, ClientIndex, NodeIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, Value,
@@ -109,21 +109,20 @@ impl Request {
 pub(crate) struct ClientRecord {
     pub identity: ClientIdentity,
     pub exited_at: Tick,
-    hang_up_count: usize,
+    /// The guest that migrates to this client.
+    pub source: Option<ClientIndex>,
+    /// Of its handshakes.
+    pub refusals: Vec<(Tick, Refusal)>,
 }
 
 pub(crate) struct Connection {
     pub client: ClientIndex,
     pub node: NodeIndex,
-    /// Two machines can have one.
-    pub node_id: NodeId,
     /// From the start of the handshake to its end.
     pub handshake: Range<Tick>,
     pub volume: VolumeId,
     /// Its requests and its hang-up may have reached the node late.
     pub was_held: bool,
-    /// How often the client had chosen to reconnect before this connection.
-    pub earlier_hang_up_count: usize,
 }
 
 #[derive(Default)]
@@ -146,7 +145,12 @@ impl History {
     }
 
     pub fn add_client(&mut self, identity: ClientIdentity) -> ClientIndex {
-        self.clients.push(ClientRecord { identity, exited_at: Tick::MAX, hang_up_count: 0 });
+        self.clients.push(ClientRecord {
+            identity,
+            exited_at: Tick::MAX,
+            source: None,
+            refusals: Vec::new(),
+        });
         self.clients.len() - 1
     }
 
@@ -158,8 +162,13 @@ impl History {
         self.clients[client].exited_at = self.advance_tick().min(self.clients[client].exited_at);
     }
 
-    pub fn record_hang_up(&mut self, client: ClientIndex) {
-        self.clients[client].hang_up_count += 1;
+    pub fn record_source(&mut self, client: ClientIndex, source: ClientIndex) {
+        self.clients[client].source = Some(source);
+    }
+
+    pub fn record_refusal(&mut self, client: ClientIndex, refusal: Refusal) {
+        let tick = self.advance_tick();
+        self.clients[client].refusals.push((tick, refusal));
     }
 
     pub fn list_exited_clients(&self) -> impl Iterator<Item = ClientIndex> {
@@ -170,22 +179,9 @@ impl History {
         self.clients[client].exited_at != Tick::MAX
     }
 
-    pub fn add_connection(
-        &mut self,
-        client: ClientIndex,
-        node: NodeIndex,
-        node_id: NodeId,
-    ) -> ConnectionId {
+    pub fn add_connection(&mut self, client: ClientIndex, node: NodeIndex) -> ConnectionId {
         let (handshake, volume) = (self.advance_tick()..Tick::MAX, VolumeId::default());
-        self.connections.push(Connection {
-            client,
-            node,
-            node_id,
-            handshake,
-            volume,
-            was_held: false,
-            earlier_hang_up_count: self.clients[client].hang_up_count,
-        });
+        self.connections.push(Connection { client, node, handshake, volume, was_held: false });
         ConnectionId(self.connections.len() as u64 - 1)
     }
 

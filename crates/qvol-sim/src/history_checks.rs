@@ -1,11 +1,11 @@
 //! Checks what the clients and the operator were told against each other, and against the replicas.
 
-use qvol_core::{DeleteCondition, VolumeId};
+use qvol_core::DeleteCondition;
 
 use crate::{
     Outcome, VolumeIndex, World,
     commands::{CommandKind, IssuedCommand},
-    fencing::BoundedWrite,
+    fencing::{BoundedWrite, Fencing},
 };
 
 impl World {
@@ -16,7 +16,7 @@ impl World {
             if let Err(reason) = self.history.check_linearizability(id, &writes) {
                 panic!("volume{volume} is not linearizable: {reason}");
             }
-            self.check_inherited_fences(id);
+            Fencing::new(&self.history, id).check_guests();
         }
         self.history.commands.list_all().for_each(|command| self.check_command(command));
     }
@@ -24,7 +24,8 @@ impl World {
     /// Returns the volume's writes. A recovered volume starts with every acknowledged write that its
     /// source stored, unless the source is in doubt, and with any of the others.
     fn list_writes(&self, volume: VolumeIndex) -> Vec<BoundedWrite<'_>> {
-        let mut writes = self.history.list_bounded_writes(self.get_volume(volume).id);
+        let mut writes =
+            Fencing::new(&self.history, self.get_volume(volume).id).list_bounded_writes();
         if let Some(origin) = self.get_volume(volume).origin {
             let is_source_intact = !self.ledger.get_doubts().contains_key(&origin.source);
             let inherited = self.list_writes(origin.volume).into_iter();
@@ -39,28 +40,6 @@ impl World {
             }));
         }
         writes
-    }
-
-    /// A recovered volume may lack what its source's writer and fenced guests have cached.
-    fn check_inherited_fences(&self, volume: VolumeId) {
-        let Some(source) = self.ledger.get_source_config(volume) else { return };
-        let has_handover = |volume| self.history.list_handovers(volume).next().is_some();
-        if has_handover(volume) || has_handover(source.volume) {
-            return;
-        }
-        for (write, _) in self.history.list_sent_writes(volume) {
-            let client = self.get_client_id(write.client);
-            let is_writer = source
-                .writer
-                .as_ref()
-                .is_some_and(|writer| writer.clients.iter().any(|other| other.may_be(&client)));
-            assert!(
-                write.outcome != Some(Outcome::Written)
-                    || !client.has_id()
-                    || !(is_writer || source.is_fenced(&client)),
-                "{write:?} succeeded although the recovery had to fence its client"
-            );
-        }
     }
 
     fn check_command(&self, command: &IssuedCommand) {

@@ -17,13 +17,15 @@ pub(crate) enum Input {
     /// The connections to the gateway and to the shard of a peer come and go together.
     LinkUp(NodeId, Channel),
     LinkDown(NodeId, Channel),
-    Open(ConnectionId, VolumeSelector, ClientId),
+    /// With the `TAG` of a plain name.
+    Open(ConnectionId, VolumeSelector, ClientId, Option<String>),
     Request(ConnectionId, u64, IoRequest),
     Close(ConnectionId, CloseKind),
-    FinishProbe(ConnectionId),
+    ConfirmSocket(ConnectionId),
     /// With the clients of which the node's machine knows something.
     AnswerCheck(ClientCheck, Vec<(ClientId, ClientState)>),
-    SetSilent(ConnectionId, bool),
+    /// With the boot id of a machine whose clients end only with it.
+    AnswerCheckByBoot(ClientCheck, String),
     Call(u64, Call, Duration),
     PathFaults(Arc<[PathFault]>),
     Shutdown,
@@ -40,20 +42,23 @@ impl Input {
                     gateway.handle_link_down(Endpoint::shard(peer, Slot::default()), channel);
                 }
             }
-            Self::Open(connection, selector, client) => {
-                gateway.open_connection(connection, selector, client)
+            Self::Open(connection, selector, client, tag) => {
+                gateway.open_connection(connection, selector, client, tag)
             }
             Self::Request(connection, cookie, request) => {
                 gateway.submit_request(connection, cookie, request)
             }
             Self::Close(connection, kind) => gateway.close_connection(connection, kind),
-            Self::FinishProbe(connection) => gateway.finish_probe(connection),
+            Self::ConfirmSocket(connection) => gateway.confirm_socket(connection),
             Self::AnswerCheck(check, states) => gateway.answer_client_check(check, |client| {
                 let found = states.iter().find(|(other, _)| other.may_be(client));
                 found.map_or(ClientState::Unknown, |(_, state)| *state)
             }),
-            Self::SetSilent(connection, is_silent) => {
-                gateway.set_connection_silent(connection, is_silent)
+            Self::AnswerCheckByBoot(check, boot_id) => {
+                gateway.answer_client_check(check, |client| {
+                    let is_current = client.get_boot_id() == Some(&boot_id);
+                    if is_current { ClientState::Unknown } else { ClientState::OtherBoot }
+                })
             }
             Self::Call(token, call, timeout) => gateway.start_call(token, call, timeout),
             Self::PathFaults(faults) => gateway.set_path_faults(&faults),

@@ -104,8 +104,6 @@ pub(crate) struct Ledger {
     deleted_replicas: BTreeSet<ReplicaId>,
     /// The volumes whose first replica has returned to the volume that it was recovered from.
     undone_recoveries: BTreeSet<VolumeId>,
-    /// For each recovered volume, the last config that its source had of the old one.
-    source_configs: BTreeMap<VolumeId, Arc<VolumeConfig>>,
     committed_commands: BTreeSet<CommandId>,
     replica_hosts: BTreeMap<ReplicaId, NodeIndex>,
     /// The first condition other than intact that each replica has had.
@@ -124,12 +122,9 @@ impl Ledger {
         if let Observation::RecordSaved(record) = &observation {
             let origin = record.config.as_ref().and_then(|config| config.recovered_from);
             let old = self.records.insert(replica, record.clone());
-            match old.filter(|old| old.volume != record.volume) {
-                Some(old) if Some(old.volume) == origin => self
-                    .source_configs
-                    .extend(old.config.clone().map(|config| (record.volume, config))),
-                old => self.undone_recoveries.extend(old.map(|old| old.volume)),
-            }
+            let old_volume = old.map(|old| old.volume);
+            (self.undone_recoveries)
+                .extend(old_volume.filter(|it| *it != record.volume && Some(*it) != origin));
             self.replica_hosts.insert(replica, host);
             if record.condition != ReplicaCondition::Intact {
                 self.doubts.entry(replica).or_insert_with(|| record.condition.clone());
@@ -194,10 +189,6 @@ impl Ledger {
 
     pub fn is_deleted(&self, replica: ReplicaId) -> bool {
         self.deleted_replicas.contains(&replica)
-    }
-
-    pub fn get_source_config(&self, volume: VolumeId) -> Option<&Arc<VolumeConfig>> {
-        self.source_configs.get(&volume)
     }
 
     pub fn is_recovery_undone(&self, volume: VolumeId) -> bool {

@@ -29,7 +29,7 @@ use std::time::Duration;
 pub use disk::{Damage, DiskConditions, StorageKind};
 pub use fleet::{FleetOptions, Report, Scenario};
 pub use history::{Access, Outcome, Request, RequestIndex};
-pub use identity::ClientIdentity;
+pub use identity::{ClientIdentity, format_guest_id};
 pub use network::{ANY, Action, Envelope, LinkConditions, RuleId};
 pub use pattern::{MAX_FILL_BYTES, SECTOR_SIZE, Value};
 pub use seeds::{Failure, run_seeds};

@@ -369,12 +369,15 @@ impl Fleet {
                     process.agent.handle_call_result(token, result);
                     process.agent_deadline = now;
                 }
-                // A guest dies only with its host, which leaves no proof.
-                Event::CatalogChanged | Event::CheckClients(_) => {}
-                Event::Probe { connection, .. } => {
-                    self.schedule_input(end_time, index, Input::FinishProbe(connection))
+                Event::CatalogChanged => {}
+                Event::CheckClients(check) => {
+                    let input = Input::AnswerCheckByBoot(check, self.get_boot_id(index));
+                    self.schedule_input(end_time, index, input)
                 }
-                Event::Close { .. } | Event::SendEarlyByte { .. } => {
+                Event::CheckSocket { connection } => {
+                    self.schedule_input(end_time, index, Input::ConfirmSocket(connection))
+                }
+                Event::Close { .. } | Event::Refused { .. } => {
                     unreachable!("{event:?} for a guest without an ID")
                 }
             }

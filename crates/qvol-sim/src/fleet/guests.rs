@@ -92,14 +92,21 @@ impl Fleet {
         (host..self.guests.len()).step_by(self.hosts.len())
     }
 
+    pub fn get_boot_id(&self, host: HostIndex) -> String {
+        format!("{host}-{}", self.hosts[host].boot_count)
+    }
+
     pub fn boot_guests(&mut self, host: HostIndex) {
         for volume in self.list_guests(host) {
-            let boot_id = format!("{host}-{}", self.hosts[host].boot_count);
-            let client = ClientId::Process { boot_id, pid: volume as u32, start_time: 0 };
+            let boot_id = self.get_boot_id(host);
+            let process =
+                ProcessId { boot_id, pidfs_inode: Some(volume as u64), ..Default::default() };
+            let client = ClientId { name: ClientName::Plain, peer: Peer::Process(process) };
             let input = Input::Open(
                 ConnectionId(volume as u64),
                 format!("volume{volume}").as_str().into(),
                 client,
+                None,
             );
             self.schedule_input(self.get_time(), host, input);
         }

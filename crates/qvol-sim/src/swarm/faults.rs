@@ -85,7 +85,7 @@ impl Run {
                 self.reconnect_writer(client, node);
             }
             Fault::ReplaceWriter => self.replace_writers(node, volume),
-            Fault::SecondWriter => _ = self.add_second_writer(node, volume),
+            Fault::SecondWriter => self.add_second_writer(node, volume),
             Fault::Migration => self.migrate_writer(node, volume),
             Fault::LateFirstWrites => self.hold_first_writes(node, volume),
             Fault::LateWrites => self.hold_writer(node, volume, false),
@@ -152,7 +152,7 @@ impl Run {
         self.apply_node_fault(host, |world| {
             if is_paused { world.set_paused(host, true) } else { world.crash(host) }
         });
-        self.add_writer(namesake, volume, None);
+        self.add_writer(namesake, volume);
     }
 
     fn flap_links(&mut self, node: NodeIndex) {

@@ -13,6 +13,7 @@ impl Run {
             return;
         }
         let sector_count = self.world.get_config(volume).size_bytes / SECTOR_SIZE;
+        self.free_role(volume);
         let client = self.world.add_pinned_client(self.world.get_controller(volume), volume);
         let mut previous_end = 0;
         for region in self.world.list_regions(volume) {

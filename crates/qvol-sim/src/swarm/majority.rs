@@ -38,15 +38,7 @@ impl Run {
                     .for_each(|client| self.world.remove_client(client));
             }
         }
-        // A handover to a node gives the role to its only client, and a reader then keeps it.
         let config = self.world.get_config(volume).clone();
-        let has_role = |client: &mut _| {
-            let id = self.world.get_client_id(*client);
-            config.writer.as_ref().is_some_and(|writer| writer.has_client(&id))
-        };
-        for reader in Vec::from_iter(self.readers.extract_if(.., has_role)) {
-            self.world.remove_client(reader);
-        }
         let mut timeout = WRITABLE_TIMEOUT;
         if config.voters.len() < config.min_write_voter_count.into() {
             let stopped_count = self.world.list_hosts().filter(|it| !nodes.contains(it)).count();
@@ -57,10 +49,20 @@ impl Run {
         let start_time = self.world.get_time();
         loop {
             let request = self.world.submit(client, Access::Write, 0..8);
-            let remaining = timeout.saturating_sub(self.world.get_time() - start_time);
+            let get_remaining =
+                |world: &World| timeout.saturating_sub(world.get_time() - start_time);
             let get_outcome =
                 |world: &World| world.get_request(world.find_last_attempt(request)).outcome.clone();
-            self.world.try_run_until(remaining, |world| get_outcome(world).is_some());
+            let id = self.world.get_client_id(client);
+            let is_blocked = |world: &World| {
+                let state = &world.get_config(volume).writer;
+                (state.has_holder() && !state.is_holder(&id)) || world.get_refusal(client).is_some()
+            };
+            let remaining = get_remaining(&self.world);
+            self.world.try_run_until(remaining, |world| {
+                get_outcome(world).is_some() || is_blocked(world)
+            });
+            let remaining = get_remaining(&self.world);
             match get_outcome(&self.world) {
                 Some(Outcome::Written) => {
                     self.summary.writable_after = Some(self.world.get_time() - start_time);
@@ -68,6 +70,13 @@ impl Run {
                 }
                 Some(_) if self.world.get_config(volume).is_deleted => break,
                 Some(_) => self.world.remove_client(client),
+                // The operator's handover counts towards the time.
+                None if !remaining.is_zero() => {
+                    self.world.remove_client(client);
+                    let via = *nodes.iter().min().expect("a quorum has a host");
+                    let action = self.build_handover();
+                    self.run_prompt_command(via, volume, action, remaining);
+                }
                 None => {
                     let is_trusted = |member| self.damage.is_trusted(&self.world, member);
                     break assert!(

@@ -127,7 +127,7 @@ impl Run {
         for volume in self.world.list_volumes().skip(self.writers.len()) {
             self.writers.push(Vec::new());
             let node = self.draw_node();
-            self.add_writer(node, volume, None);
+            self.add_writer(node, volume);
             (0..self.plan.reader_count).for_each(|_| self.add_reader(volume));
         }
     }

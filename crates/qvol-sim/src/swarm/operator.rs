@@ -9,7 +9,7 @@ use qvol_core::{
 };
 
 use super::{Repair, Run};
-use crate::{NodeIndex, VolumeIndex, from_millis, random::Draw};
+use crate::{NodeIndex, VolumeIndex, World, format_guest_id, from_millis, random::Draw};
 
 const MAX_COMMAND_DELAY: Duration = from_millis(20_000);
 /// Most operators give up sooner.
@@ -18,6 +18,9 @@ const MAX_COMMAND_TIMEOUT: Duration = from_millis(2000);
 const MAX_RECOVER_ATTEMPT_COUNT: usize = 5;
 /// The leases of a controller that has just lost its majority last a little longer.
 const RECOVER_RETRY_DELAY: Duration = from_millis(1000);
+const EXIT_PROOF_TIMEOUT: Duration = from_millis(5000);
+/// A config change of the controller's own can come first.
+const MAX_HANDOVER_ATTEMPT_COUNT: usize = 5;
 
 fn build_cancellation(mut call: Call) -> Call {
     match &mut call {
@@ -54,30 +57,73 @@ impl Run {
         false
     }
 
-    fn run_volume_command(&mut self, volume: VolumeIndex, action: CommandAction) -> bool {
+    pub(super) fn run_volume_command(
+        &mut self,
+        volume: VolumeIndex,
+        action: CommandAction,
+    ) -> bool {
         let call = self.world.build_command(volume, action);
         self.run_command(call)
     }
 
-    /// To a new writer, or back to an earlier one, which may be fenced.
+    /// Sends the command at once, and waits up to `timeout`. Returns whether it is done.
+    pub(super) fn run_prompt_command(
+        &mut self,
+        via: NodeIndex,
+        volume: VolumeIndex,
+        action: CommandAction,
+        timeout: Duration,
+    ) -> bool {
+        let call = self.world.build_command(volume, action);
+        let token = self.world.start_call(via, call);
+        self.world.try_run_until(timeout, |world| world.get_call_result(token).is_some());
+        self.world.get_call_result(token) == Some(&Ok(Reply::Outcome(CommandOutcome::Done)))
+    }
+
+    pub(super) fn build_handover(&mut self) -> CommandAction {
+        CommandAction::Handover { guest_id: format_guest_id(self.allocate_label()) }
+    }
+
+    pub(super) fn run_handover(&mut self, volume: VolumeIndex) {
+        let action = self.build_handover();
+        self.run_volume_command(volume, action);
+    }
+
+    /// The earlier writers go on as zombies.
     pub(super) fn hand_over(&mut self, node: NodeIndex, volume: VolumeIndex) {
-        let successor = match self.rng.bool() {
-            true => self.add_second_writer(node, volume),
-            false => self.draw_writer(volume),
+        self.run_handover(volume);
+        self.add_second_writer(node, volume);
+    }
+
+    /// Frees the role of a healthy volume whose clients have all exited. Only a client whose exit no
+    /// node can prove may need a handover.
+    pub(super) fn free_role(&mut self, volume: VolumeIndex) {
+        self.run_for(from_millis(200));
+        let is_blocked = |world: &World| {
+            let state = &world.get_config(volume).writer;
+            let mut records = state.holders.iter().chain(state.get_successor_record());
+            records.any(|it| it.client.get_process().is_none() || world.is_on_namesake(&it.client))
         };
-        let to = self.world.get_node_id(self.world.get_client_node(successor));
-        let to = Some(to).filter(|_| self.rng.bool());
-        let client = Some(self.world.get_client_id(successor)).filter(|_| self.rng.bool());
-        if self.run_volume_command(volume, CommandAction::Handover { to, client }) {
-            // A fenced connection may keep failing.
-            self.world.reconnect_client(successor, self.world.get_client_node(successor));
+        let has_holder = |world: &World| world.get_config(volume).writer.has_holder();
+        self.world
+            .try_run_until(EXIT_PROOF_TIMEOUT, |world| !has_holder(world) || is_blocked(world));
+        for _ in 0..MAX_HANDOVER_ATTEMPT_COUNT {
+            if is_blocked(&self.world) {
+                let (via, action) = (self.draw_host(), self.build_handover());
+                self.run_prompt_command(via, volume, action, EXIT_PROOF_TIMEOUT);
+            }
         }
+        assert!(!has_holder(&self.world), "an exited client keeps the role of volume{volume}");
     }
 
     pub(super) fn unfence_dead_clients(&mut self, volume: VolumeIndex) {
         let exited = self.world.history.list_exited_clients();
         let mut clients = Vec::from_iter(exited.map(|client| self.world.get_client_id(client)));
-        clients.retain(|client| self.world.get_config(volume).is_fenced(client));
+        // A TCP guest's restart has the identity of its predecessor.
+        let running = self.writers[volume].iter().chain(&self.readers);
+        let running = Vec::from_iter(running.map(|it| self.world.get_client_id(*it)));
+        clients.retain(|client| !running.iter().any(|other| other.may_be(client)));
+        clients.retain(|client| self.world.get_config(volume).writer.is_fenced(client));
         if !clients.is_empty() {
             self.run_volume_command(volume, CommandAction::Unfence(clients));
         }
@@ -97,7 +143,7 @@ impl Run {
             || self.run_volume_command(volume, CommandAction::FenceWriter))
             && self.run_volume_command(volume, CommandAction::Delete(condition));
         if is_fencing && !is_deleted {
-            self.add_writer(node, volume, None);
+            self.add_writer(node, volume);
         } else if is_deleted && self.rng.draw_percent(70) {
             self.recreate_volume(volume);
         }

@@ -48,7 +48,7 @@ pub enum Fault {
     ReplaceWriter,
     /// A new writer starts while the old one goes on.
     SecondWriter,
-    /// A client with the writer's ID starts on another machine.
+    /// The operator declares a guest's migration, and its destination starts.
     Migration,
     /// A proxy delivers the writes of a connection that its client has replaced.
     LateWrites,

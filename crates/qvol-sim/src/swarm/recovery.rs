@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use qvol_core::{HostCall, IoError};
 
-use super::{Fault, Repair, Run, WRITABLE_TIMEOUT, names::OPEN_TIMEOUT};
+use super::{Fault, Repair, Run, WRITABLE_TIMEOUT};
 use crate::{
-    Access, ClientIdentity, ClientIndex, Outcome, SECTOR_SIZE, StorageKind, VolumeIndex,
-    commands::CommandKind, from_millis, random::Draw,
+    Access, ClientIndex, Outcome, SECTOR_SIZE, StorageKind, VolumeIndex, commands::CommandKind,
+    from_millis, random::Draw,
 };
 
 /// Longer than the timeout of a call.
@@ -103,6 +103,7 @@ impl Run {
     }
 
     fn start_last_writer(&mut self, volume: VolumeIndex) -> ClientIndex {
+        self.free_role(volume);
         let node = self.draw_node();
         let client = self.add_idle_client(node, volume);
         self.world.check_success(client, Access::Write, 0..1);
@@ -112,16 +113,17 @@ impl Run {
 
     /// The source of the migration is `source`, which is idle. Both clients exit afterwards.
     fn check_post_copy_migration(&mut self, source: ClientIndex, volume: VolumeIndex) {
-        let identity = self.world.get_identity(source);
-        if identity.has_id() {
-            let machine = identity.machine.map(|machine| machine + usize::from(u16::MAX));
-            let node = self.draw_node();
-            let target =
-                self.world.add_client_as(node, volume, ClientIdentity { machine, ..identity });
-            // A name that several volumes have had may need a search, which has its own limit.
-            if !identity.is_pinned && self.has_namesake(volume) {
-                self.world.run_until(OPEN_TIMEOUT, |world| world.is_connected(target));
-            }
+        // An earlier start of the guest, with its name, may never have been seen to end.
+        let fences = &self.world.get_config(volume).writer.fences;
+        let name = self.world.get_identity(source).get_guest_name();
+        if name.is_some_and(|name| !fences.iter().any(|fence| fence.client.has_name(&name))) {
+            let (node, via) = (self.draw_node(), self.draw_host());
+            let run_command = |run: &mut Self, volume, action| {
+                run.run_prompt_command(via, volume, action, YIELD_TIMEOUT)
+            };
+            // A reader's record can end at any time, which fails a command.
+            let target = (0..3).find_map(|_| self.start_destination(source, node, run_command));
+            let target = target.expect("the migration is refused");
             let start_time = self.world.get_time();
             self.world.check_success(target, Access::Write, 0..1);
             let delay = self.world.get_time() - start_time;

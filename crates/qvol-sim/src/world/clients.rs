@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use qvol_core::{
     ClientCheck, ClientId, ClientState, CloseKind, ConnectionId, IoError, IoReply, OpenError,
-    OpenedVolume, VolumeSelector,
+    OpenedVolume, Refusal, VolumeSelector,
 };
 
 use super::{NodeIndex, Task, Volume, VolumeIndex, World};
@@ -14,6 +14,7 @@ use crate::{
 };
 
 const MAX_RECONNECT_DELAY: Duration = from_millis(100);
+const REFUSED_RECONNECT_DELAY: Duration = from_millis(500);
 
 pub type ClientIndex = usize;
 
@@ -31,6 +32,7 @@ pub(super) struct Client {
     thinking_count: usize,
     /// It reconnects only for a request.
     is_lazy: bool,
+    is_refused: bool,
 }
 
 impl World {
@@ -61,10 +63,29 @@ impl World {
             workload: None,
             thinking_count: 0,
             is_lazy: false,
+            is_refused: false,
         });
         self.machines[node].clients.push(client);
         self.connect_client(client);
         client
+    }
+
+    /// Starts the destination of a migration of `source`, which gets its memory at its first request.
+    pub fn add_destination(
+        &mut self,
+        node: NodeIndex,
+        source: ClientIndex,
+        identity: ClientIdentity,
+    ) -> ClientIndex {
+        let client = self.add_client_as(node, self.clients[source].volume, identity);
+        self.history.record_source(client, source);
+        client
+    }
+
+    /// Returns why the client's last handshake was refused, unless one has succeeded since.
+    pub fn get_refusal(&self, client: ClientIndex) -> Option<&Refusal> {
+        let last_refusal = self.history.get_client(client).refusals.last();
+        last_refusal.filter(|_| self.clients[client].is_refused).map(|(_, refusal)| refusal)
     }
 
     pub fn get_client_node(&self, client: ClientIndex) -> NodeIndex {
@@ -113,16 +134,13 @@ impl World {
 
     /// Closes the client's connection without waiting for its requests, and ends its process.
     pub fn remove_client(&mut self, client: ClientIndex) {
-        self.end_client(client, CloseKind::ProvenClosed);
+        self.end_client(client, CloseKind::Closed);
     }
 
     /// As [`Self::remove_client`], with NBD_CMD_DISC if the client has no unanswered request.
     pub fn disconnect_client(&mut self, client: ClientIndex) {
         let is_idle = self.is_connected(client) && self.get_pending_count(client) == 0;
-        self.end_client(
-            client,
-            if is_idle { CloseKind::Disconnected } else { CloseKind::ProvenClosed },
-        );
+        self.end_client(client, if is_idle { CloseKind::Disconnected } else { CloseKind::Closed });
     }
 
     fn end_client(&mut self, client: ClientIndex, kind: CloseKind) {
@@ -134,8 +152,7 @@ impl World {
 
     /// Resets the client's connection without waiting for its requests, and resends them via `node`.
     pub fn reconnect_client(&mut self, client: ClientIndex, node: NodeIndex) {
-        self.hang_up(client, CloseKind::Reset);
-        self.history.record_hang_up(client);
+        self.hang_up(client, CloseKind::Closed);
         let old_node = std::mem::replace(&mut self.clients[client].node, node);
         self.machines[old_node].clients.retain(|other| *other != client);
         self.machines[node].clients.push(client);
@@ -200,8 +217,7 @@ impl World {
         };
         let is_idle = self.clients[client].is_lazy && self.get_pending_count(client) == 0;
         if self.is_running(node) && !self.history.has_exited(client) && !is_idle {
-            self.close_dead_plain_connections(node);
-            let connection = self.history.add_connection(client, node, self.get_node_id(node));
+            let connection = self.history.add_connection(client, node);
             self.trace(format_args!(
                 "client{client} opens {connection:?} to volume{volume} on n{node}"
             ));
@@ -211,7 +227,10 @@ impl World {
                 VolumeSelector { name, id: self.get_identity(client).is_pinned.then_some(id) };
             let observed =
                 self.get_identity(client).observe_client(client, self.machines[node].start_count);
-            self.push_input(node, Input::Open(connection, selector, observed));
+            self.push_input(
+                node,
+                Input::Open(connection, selector, observed, self.get_identity(client).get_tag()),
+            );
         }
     }
 
@@ -257,25 +276,37 @@ impl World {
         }
     }
 
-    pub(super) fn handle_probe(&mut self, connection: ConnectionId) {
-        if self.find_client(connection).is_some() {
-            self.send_to_node(connection, Input::FinishProbe(connection));
+    pub(super) fn handle_refusal(
+        &mut self,
+        node: NodeIndex,
+        connection: ConnectionId,
+        refusal: Refusal,
+    ) {
+        if let Some(client) = self.find_client(connection) {
+            self.trace(format_args!("client{client} is refused: {refusal:?}"));
+            self.history.record_refusal(client, refusal);
+            self.clients[client].is_refused = true;
+            self.push_input(node, Input::Close(connection, CloseKind::Lost));
+            self.abandon_connection(client);
+            self.schedule_after(REFUSED_RECONNECT_DELAY, Task::Connect(client));
         }
     }
 
-    /// A node can prove the exit of a process on its own machine, and sees an idle TCP client's old socket.
+    pub(super) fn handle_socket_check(&mut self, connection: ConnectionId) {
+        if self.find_client(connection).is_some() {
+            self.send_to_node(connection, Input::ConfirmSocket(connection));
+        }
+    }
+
+    /// A node can prove the exit of a process on its own machine, and sees which boot is its own.
     pub(super) fn handle_client_check(&mut self, node: NodeIndex, check: ClientCheck) {
         let get_state = |client| match self.get_identity(client) {
-            ClientIdentity { is_tcp: true, .. } => {
-                let Client { node: own, is_lazy, connection, .. } = self.clients[client];
-                let has_old_socket = own == node && is_lazy && connection.is_none();
-                (has_old_socket && !self.history.has_exited(client)).then_some(ClientState::Running)
-            }
+            ClientIdentity { is_tcp: true, .. } => None,
             ClientIdentity { machine: Some(own), .. } if own != node => {
                 Some(ClientState::OtherBoot)
             }
-            _ if self.history.has_exited(client) => Some(ClientState::Exited),
-            _ => Some(ClientState::Running),
+            identity => (identity.is_process() && self.history.has_exited(client))
+                .then_some(ClientState::Exited),
         };
         let states = (0..self.clients.len()).filter_map(|client| {
             get_state(client).map(|state| (self.get_client_id(client), state))
@@ -291,8 +322,8 @@ impl World {
         let Some(client) = self.find_client(connection) else { return };
         self.trace(format_args!("client{client} handshake returns {result:?}"));
         let Ok(OpenedVolume { volume: id, size_bytes }) = result else {
-            self.hang_up(client, CloseKind::ProvenClosed);
-            return self.schedule_after(from_millis(500), Task::Connect(client));
+            self.hang_up(client, CloseKind::Closed);
+            return self.schedule_after(REFUSED_RECONNECT_DELAY, Task::Connect(client));
         };
         let volume = self.find_volume(id).expect("a volume is durable before it opens");
         let (opened, requested) =
@@ -303,7 +334,7 @@ impl World {
             "client{client} asked for {requested:?}, and got {opened:?}"
         );
         assert!(size_bytes >= opened.size_bytes, "the volume shrank");
-        self.clients[client].volume = volume;
+        (self.clients[client].volume, self.clients[client].is_refused) = (volume, false);
         self.history.record_handshake(connection, id);
         self.clients[client].sector_count = Some(size_bytes / SECTOR_SIZE);
         for request in self.clients[client].pending.clone() {

@@ -174,9 +174,7 @@ impl World {
 
     pub(super) fn handle_event(&mut self, node: NodeIndex, event: Event) {
         let event = match event {
-            Event::Completed { connection, .. } | Event::Probe { connection, .. } => {
-                self.send_to_client(connection, event)
-            }
+            Event::Completed { connection, .. } => self.send_to_client(connection, event),
             _ => Some(event),
         };
         let Some(event) = event else { return };
@@ -187,8 +185,10 @@ impl World {
                 self.handle_completed(connection, cookie as usize, result);
             }
             Event::Close { connection } => self.handle_close(node, connection),
-            Event::Probe { connection, .. } => self.handle_probe(connection),
-            Event::SendEarlyByte { .. } => {}
+            Event::Refused { connection, refusal, .. } => {
+                self.handle_refusal(node, connection, refusal)
+            }
+            Event::CheckSocket { connection } => self.handle_socket_check(connection),
             Event::CheckClients(check) => self.handle_client_check(node, check),
             Event::CallCompleted { token, result } => {
                 self.handle_call_result(node, token as usize, result)

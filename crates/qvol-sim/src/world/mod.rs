@@ -88,8 +88,6 @@ enum Task {
     },
     Connect(ClientIndex),
     Generate(ClientIndex),
-    /// The keepalives of a held connection time out.
-    Silence(ConnectionId),
     /// The hang-up of a held connection arrives.
     Close(ConnectionId),
 }
@@ -239,7 +237,6 @@ impl World {
                 }
                 Some(Task::Connect(client)) => self.connect_client(client),
                 Some(Task::Generate(client)) => self.generate_request(client),
-                Some(Task::Silence(connection)) => self.report_silence(connection),
                 Some(Task::Close(connection)) => self.close_held_connection(connection),
                 None => return false,
             }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use qvol_core::{CatalogCopy, NodeId};
+use qvol_core::{CatalogCopy, ClientId, NodeId};
 
 use super::{NodeIndex, World, machine::Machine};
+use crate::ClientIdentity;
 
 pub(super) struct Namesake {
     node: NodeIndex,
@@ -36,6 +37,14 @@ impl World {
             let node = namesake.node;
             self.cut_power(node);
         }
+    }
+
+    /// Whether `client` is a process of the second machine.
+    pub(crate) fn is_on_namesake(&self, client: &ClientId) -> bool {
+        self.namesake.as_ref().is_some_and(|namesake| {
+            let identity = ClientIdentity { machine: Some(namesake.node), ..Default::default() };
+            identity.build_client_id(0).is_on_same_machine(client)
+        })
     }
 
     /// Returns the machine that gets what `sender` sends to `id`.

@@ -16,24 +16,16 @@ pub(super) struct HeldTraffic {
 
 impl World {
     /// Holds the traffic of the client's connection, if it has one. That outlasts a hang-up.
-    /// If `is_silent`, keepalives go unanswered too.
-    pub fn hold_connection(
-        &mut self,
-        client: ClientIndex,
-        is_silent: bool,
-    ) -> Option<ConnectionId> {
+    pub fn hold_connection(&mut self, client: ClientIndex) -> Option<ConnectionId> {
         let connection = self.get_open_connection(client)?;
         if self.held_traffic.contains_key(&connection) {
             return None;
         }
-        self.trace(format_args!("client{client} has {connection:?} held, is_silent={is_silent}"));
+        self.trace(format_args!("client{client} has {connection:?} held"));
         let node = self.get_client_node(client);
         let inputs = self.take_unread_requests(node, connection);
         self.held_traffic.insert(connection, HeldTraffic { node, inputs, events: Vec::new() });
         self.history.record_hold(connection);
-        if is_silent {
-            self.schedule_after(self.options.settings.writer_timeout, Task::Silence(connection));
-        }
         Some(connection)
     }
 
@@ -44,7 +36,6 @@ impl World {
             return;
         };
         self.trace(format_args!("{connection:?} is released"));
-        self.push_input(node, Input::SetSilent(connection, false));
         for input in inputs {
             if matches!(input, Input::Close(..)) {
                 let closing = HeldTraffic { node, inputs: vec![input], events: Vec::new() };
@@ -67,23 +58,6 @@ impl World {
         if let Some(HeldTraffic { node, mut inputs, .. }) = self.held_traffic.remove(&connection) {
             self.take_unread_requests(node, connection);
             self.push_input(node, inputs.pop().expect("a hang-up is the last input"));
-        }
-    }
-
-    /// As a node does before a handshake, by probing the earlier connections of plain clients.
-    pub(super) fn close_dead_plain_connections(&mut self, node: NodeIndex) {
-        let is_dead = |(connection, held): &(&ConnectionId, &HeldTraffic)| {
-            held.node == node
-                && matches!(held.inputs.last(), Some(Input::Close(..)))
-                && !self.history.get_identity(**connection).has_id()
-        };
-        let dead = self.held_traffic.iter().filter(is_dead).map(|(connection, _)| *connection);
-        Vec::from_iter(dead).into_iter().for_each(|dead| self.close_held_connection(dead));
-    }
-
-    pub(super) fn report_silence(&mut self, connection: ConnectionId) {
-        if let Some(held) = self.held_traffic.get(&connection) {
-            self.push_input(held.node, Input::SetSilent(connection, true));
         }
     }
 

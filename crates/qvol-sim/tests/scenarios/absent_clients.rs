@@ -1,6 +1,6 @@
 //! Guests that run without a connection, or whose node is silent. QEMU reconnects only for a request.
 
-use qvol_core::{CommandAction, CommandOutcome, DeleteCondition};
+use qvol_core::{CommandAction, CommandOutcome, DeleteCondition, Refusal};
 use qvol_sim::ClientIdentity;
 
 use crate::{cluster::*, writer_role::*};
@@ -38,7 +38,6 @@ fn an_idle_guest_keeps_the_role_while_it_has_not_reconnected_to_its_restarted_no
 
                 let rival = cluster.connect(B);
                 let write = cluster.start_write(rival, X);
-                cluster.check_blocked(write, from_millis(19_000));
                 assert_eq!(cluster.wait_for_outcome(write), REFUSED);
                 cluster.write(guest, X);
             });
@@ -46,7 +45,7 @@ fn an_idle_guest_keeps_the_role_while_it_has_not_reconnected_to_its_restarted_no
     }
 }
 
-/// Restarts the standalone frontend of an idle guest. A rival writes soon after `writer_timeout`.
+/// Restarts the standalone frontend of an idle guest. Only that frontend knows whether the guest runs.
 fn check_role_after_frontend_restart(host_count: usize) {
     for is_orderly in [false, true] {
         run_scenario_with(WorldOptions { host_count, ..build_options() }, |cluster| {
@@ -54,13 +53,11 @@ fn check_role_after_frontend_restart(host_count: usize) {
             let guest = start_writer(cluster, frontend, build_local_guest(1, frontend));
             cluster.set_lazy_reconnection(guest);
             stop_and_start_node(cluster, frontend, is_orderly);
-            cluster.run_for(WRITER_TIMEOUT);
-            let rival = cluster.connect(B);
-            let write = cluster.start_write(rival, X);
-            cluster.run_for(WRITER_TIMEOUT);
-            assert!(cluster.get_request(write).outcome.is_none(), "the rival took the role");
-            cluster.remove_client(rival);
-            cluster.write(guest, X);
+            cluster.run_for(from_millis(3000));
+            assert!(matches!(refuse_start(cluster, B, build_local_guest(1, B)), Refusal::InUse(_)));
+            cluster.remove_client(guest);
+            let successor = cluster.add_client_as(B, VOLUME, build_local_guest(1, B));
+            assert!(cluster.time_write(successor, X) < PROMPT);
         });
     }
 }
@@ -79,20 +76,20 @@ fn a_restarted_frontend_is_reachable_for_a_controller_among_over_30_hosts() {
 fn a_late_answer_through_a_rendezvous_host_changes_no_record_of_a_reconnected_client() {
     run_scenario(|cluster| {
         let guest = start_writer(cluster, F, build_local_guest(1, F));
-        let reader = connect_as(cluster, F, build_local_guest(2, F));
+        let reader = cluster.connect(F);
         for client in [guest, reader] {
             cluster.set_lazy_reconnection(client);
             cluster.read(client, X);
         }
         cluster.run_for(PROMPT);
         let answers = cluster.intercept(Action::Duplicate, &[F], &[B, C, D, E], |message| {
-            matches!(message, Message::ToController(_, FrontendMessage::AbsentClients(_)))
+            matches!(message, Message::ToController(_, FrontendMessage::ClientStates(_)))
         });
         restart_node(cluster, F, false);
         cluster.wait_for_match(answers);
         cluster.write(guest, X);
         cluster.read(reader, X);
-        cluster.run_for(WRITER_TIMEOUT);
+        cluster.run_for(from_millis(3000));
         let expected_version = cluster.get_config(VOLUME).version;
         cluster.remove_rules(&[answers]);
         cluster.run_for(PROMPT);
@@ -102,57 +99,37 @@ fn a_late_answer_through_a_rendezvous_host_changes_no_record_of_a_reconnected_cl
 
 #[test]
 fn a_guest_that_ends_without_reconnecting_is_replaced_by_its_restart() {
-    // The first dies with its process, the second with its machine's boot, and the third is remote.
-    for identity in [build_local_guest(1, A), build_local_guest(1, 20), build_tcp_guest(1, 10)] {
-        run_scenario_with(build_options(), |cluster| {
-            let guest = start_writer(cluster, A, identity);
-            cluster.set_lazy_reconnection(guest);
-            restart_node(cluster, A, true);
-            cluster.remove_client(guest);
-            let successor = connect_as(cluster, B, ClientIdentity { machine: Some(B), ..identity });
-            assert!(write_with_resends(cluster, successor, X).1 < PROMPT);
-        });
-    }
-}
-
-#[test]
-fn a_tcp_guest_that_has_reconnected_and_died_is_displaced() {
     run_scenario_with(build_options(), |cluster| {
-        let guest = start_writer(cluster, A, build_tcp_guest(1, 10));
-        restart_node(cluster, A, true);
-        cluster.remove_client(guest);
-        let successor = connect_as(cluster, B, build_tcp_guest(2, 11));
-        assert!(write_with_resends(cluster, successor, X).1 < WRITER_TIMEOUT + PROMPT);
-    });
-}
-
-#[test]
-fn a_tcp_guest_that_dies_before_it_reconnects_is_displaced() {
-    run_scenario_with(build_options(), |cluster| {
-        let guest = start_writer(cluster, A, build_tcp_guest(1, 10));
+        let guest = start_writer(cluster, A, build_local_guest(1, A));
         cluster.set_lazy_reconnection(guest);
         restart_node(cluster, A, true);
         cluster.remove_client(guest);
-        let successor = connect_as(cluster, B, build_tcp_guest(2, 11));
-        assert!(write_with_resends(cluster, successor, X).1 < WRITER_TIMEOUT + PROMPT);
+        let successor = cluster.add_client_as(B, VOLUME, build_local_guest(1, B));
+        assert!(write_with_resends(cluster, successor, X).1 < PROMPT);
     });
 }
 
 #[test]
-fn a_takeover_does_not_restart_the_silence_of_a_dead_writer() {
-    run_scenario_with(build_options(), |cluster| {
-        let guest = start_writer(cluster, A, build_tcp_guest(1, 10));
-        cluster.remove_client(guest);
-        let successor = connect_as(cluster, F, build_tcp_guest(2, 11));
-        cluster.start_write(successor, X);
-        for _ in 0..4 {
-            let controller = cluster.get_controller(VOLUME);
-            cluster.restart(controller);
-            cluster.run_for(from_millis(2000));
-        }
-        assert_eq!(cluster.get_pending_count(successor), 0);
-        cluster.check_no_request_failed();
-    });
+fn a_killed_tcp_guest_restarts_at_its_address_and_needs_a_handover_elsewhere() {
+    for is_lazy in [false, true] {
+        run_scenario_with(build_options(), |cluster| {
+            let guest = start_writer(cluster, A, build_tcp_guest(1, 10));
+            if is_lazy {
+                cluster.set_lazy_reconnection(guest);
+            }
+            restart_node(cluster, A, true);
+            cluster.remove_client(guest);
+            let guest = cluster.add_client_as(B, VOLUME, build_tcp_guest(1, 10));
+            assert!(write_with_resends(cluster, guest, X).1 < PROMPT);
+
+            cluster.remove_client(guest);
+            cluster.run_for(TIMEOUT);
+            assert!(matches!(refuse_start(cluster, B, build_tcp_guest(1, 11)), Refusal::InUse(_)));
+            let label = hand_over(cluster);
+            let guest = cluster.add_client_as(B, VOLUME, build_tcp_guest(label, 11));
+            assert!(write_with_resends(cluster, guest, X).1 < PROMPT);
+        });
+    }
 }
 
 #[test]
@@ -168,16 +145,18 @@ fn a_frontend_that_stops_leaves_no_record_of_a_plain_reader() {
 
 #[test]
 fn a_delete_is_refused_until_an_idle_reader_of_a_restarted_node_has_left() {
-    for (is_tcp, is_orderly) in [(false, false), (false, true), (true, false), (true, true)] {
+    let proxied = ClientIdentity { is_pinned: false, ..build_tcp_guest(1, A) };
+    let identities = [build_local_guest(1, A), build_tcp_guest(1, A), proxied];
+    for (identity, is_orderly) in identities.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let cluster = &mut Cluster::new(build_options(), 16 * 4096);
-        let reader = connect_as(cluster, A, ClientIdentity::for_guest(1, A, is_tcp));
+        let reader = connect_as(cluster, A, identity);
         cluster.set_lazy_reconnection(reader);
         cluster.read(reader, X);
         cluster.run_for(from_millis(50));
         restart_node(cluster, A, is_orderly);
         check_delete_is_refused(cluster);
 
-        if is_tcp {
+        if identity.is_tcp {
             cluster.read(reader, X);
         }
         cluster.disconnect_client(reader);
@@ -187,12 +166,11 @@ fn a_delete_is_refused_until_an_idle_reader_of_a_restarted_node_has_left() {
 }
 
 #[test]
-fn a_delete_is_refused_while_a_readers_node_is_paused() {
+fn a_delete_is_refused_while_a_readers_node_is_paused_right_after_its_handshake() {
     for node in [D, F] {
-        for identity in [build_local_guest(1, node), PLAIN_TCP] {
+        for identity in [build_local_guest(1, node), PLAIN_TCP, ClientIdentity::default()] {
             let cluster = &mut Cluster::new(build_options(), 16 * 4096);
             let reader = connect_as(cluster, node, identity);
-            cluster.run_for(from_millis(3000));
             cluster.set_paused(node, true);
             cluster.run_for(TIMEOUT);
             check_delete_is_refused(cluster);
@@ -204,4 +182,21 @@ fn a_delete_is_refused_while_a_readers_node_is_paused() {
             assert_eq!(decide_command(cluster, &DELETE), CommandOutcome::Done);
         }
     }
+}
+
+#[test]
+fn an_overtaken_report_does_not_remove_the_record_of_a_reader() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    let empty_reports = cluster.intercept(Action::Duplicate, &[F], ANY, |message| {
+        matches!(message, Message::ToController(_, FrontendMessage::Report { report, .. })
+            if report.clients.is_empty())
+    });
+    cluster.read_via(F, X);
+    cluster.wait_for_match(empty_reports);
+    cluster.connect(F);
+    cluster.set_paused(F, true);
+    cluster.run_for(TIMEOUT);
+    cluster.remove_rules(&[empty_reports]);
+    cluster.run_for(PROMPT);
+    check_delete_is_refused(cluster);
 }

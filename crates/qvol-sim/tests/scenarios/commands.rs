@@ -88,7 +88,7 @@ fn a_late_delete_does_nothing_once_a_client_has_written() {
         let client = cluster.attach_writer(A);
         let value = cluster.write(client, X);
         cluster.remove_client(client);
-        cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).has_writer());
+        cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).writer.has_holder());
         assert_eq!(send_command(cluster, D, &delete), CommandOutcome::Failed);
         assert_eq!(cluster.read_via(E, X), value);
     });
@@ -126,7 +126,7 @@ fn a_writer_whose_node_is_down_blocks_a_delete_until_it_is_fenced() {
             assert!(matches!(run_command(cluster, D, action), CommandOutcome::Refused(_)));
         }
         assert_eq!(run_command(cluster, D, CommandAction::FenceWriter), CommandOutcome::Done);
-        assert!(cluster.get_config(VOLUME).is_fenced(&client_id));
+        assert!(cluster.get_config(VOLUME).writer.is_fenced(&client_id));
         delete_volume(cluster, D);
     });
 }
@@ -282,8 +282,7 @@ fn a_source_that_pauses_during_its_probe_asks_again() {
 #[test]
 fn one_of_two_recoveries_wins_and_the_old_majority_keeps_its_writes() {
     run_unchecked_scenario(|cluster| {
-        let client = cluster.attach_writer(A);
-        let client_id = cluster.get_client_id(client);
+        cluster.attach_writer(A);
         lose_majority(cluster);
         let source = cluster.get_node_id(C);
         let tokens = [(D, NEW_VOLUME), (E, VolumeId(8))].map(|(via, new_volume)| {
@@ -293,7 +292,6 @@ fn one_of_two_recoveries_wins_and_the_old_majority_keeps_its_writes() {
         let outcomes = tokens.map(|token| get_outcome(cluster.wait_for_call(token)));
         assert!(outcomes.contains(&CommandOutcome::Done), "{outcomes:?}");
         assert!(outcomes.contains(&CommandOutcome::Failed), "{outcomes:?}");
-        assert!(get_own_config(cluster, C).is_fenced(&client_id));
 
         [A, B].into_iter().for_each(|node| cluster.start_node(node));
         cluster.run_for(TIMEOUT * 2);
@@ -416,7 +414,7 @@ fn a_config_that_only_a_replica_in_doubt_holds_does_not_prevent_a_recovery() {
 }
 
 #[test]
-fn a_recovery_fences_a_writer_that_only_a_frontend_knows() {
+fn a_recovered_volume_has_the_hinted_size_and_no_writer() {
     let mut cluster = Cluster::new(build_options(), 16 * 4096);
     cluster.wait_for_controller(A);
     cluster.cut_power(C);
@@ -437,25 +435,7 @@ fn a_recovery_fences_a_writer_that_only_a_frontend_knows() {
     let command = plan_replica_command(&mut cluster, C, action);
     assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
     let config = get_own_config(&mut cluster, C);
-    assert_eq!((config.fenced_clients.len(), config.size_bytes), (1, hints.min_size_bytes));
-}
-
-#[test]
-fn a_frontend_fences_the_writer_that_a_recovery_has_missed() {
-    let mut cluster = Cluster::new(build_options(), 16 * 4096);
-    cluster.wait_for_controller(A);
-    cluster.cut_power(C);
-    let client = cluster.attach_writer(F);
-    lose_majority(&mut cluster);
-    cluster.start_node(C);
-    cluster.run_for(TIMEOUT);
-    let command = plan_replica_command(&mut cluster, C, RECOVER);
-    assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
-    assert_eq!(get_own_config(&mut cluster, C).fenced_clients, []);
-
-    cluster.reconnect_client(client, F);
-    let write = cluster.start_write(client, X);
-    assert_eq!(cluster.wait_for_outcome(write), Outcome::Failed(IoError::NotWriter));
+    assert_eq!((config.writer, config.size_bytes), (Default::default(), hints.min_size_bytes));
 }
 
 /// An expected failure. See `journal/bug-undecided-delete-keeps-replicas.md`.

@@ -14,7 +14,7 @@ fn check_late_write_is_dropped(
     next: ClientIndex,
     is_role_released: bool,
 ) {
-    let connection = cluster.hold_connection(late, false).unwrap();
+    let connection = cluster.hold_connection(late).unwrap();
     cluster.start_write(late, X);
     cluster.remove_client(late);
     let expected = cluster.write(next, X);
@@ -25,7 +25,7 @@ fn check_late_write_is_dropped(
     cluster.release_connection(connection, TIMEOUT);
     cluster.run_for(TIMEOUT);
     assert_eq!(cluster.read_via(C, X), expected);
-    assert_eq!(cluster.get_config(VOLUME).fenced_clients, []);
+    assert_eq!(cluster.get_config(VOLUME).writer.fences, []);
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn a_late_write_is_dropped_after_more_writes_than_the_frontend_remembers() {
     let cluster = &mut Cluster::new(build_options(), 16 * 4096);
     let next = start_writer(cluster, A, OTHER_PLAIN_TCP);
     let late = start_writer(cluster, A, PLAIN_TCP);
-    let connection = cluster.hold_connection(late, false).unwrap();
+    let connection = cluster.hold_connection(late).unwrap();
     cluster.start_write(late, X);
     cluster.remove_client(late);
     let expected = cluster.write(next, X);
@@ -130,7 +130,7 @@ fn a_write_that_waits_for_the_role_does_not_outlive_its_client() {
         let write = cluster.start_write(job, X);
         cluster.check_blocked(write, from_millis(1000));
         // The FIN waits behind the writes that the node has no room for.
-        let connection = cluster.hold_connection(job, false).unwrap();
+        let connection = cluster.hold_connection(job).unwrap();
         cluster.remove_client(job);
         cluster.release_connection(connection, TIMEOUT);
         cluster.disconnect_client(guest);

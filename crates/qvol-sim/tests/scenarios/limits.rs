@@ -330,7 +330,7 @@ fn changes_of_the_writer_do_not_starve_limited_reads_beside_a_fence() {
     let cluster = &mut start_cluster();
     let reader = cluster.connect(A);
     let fenced = start_writer(cluster, A, build_tcp_guest(1, 10));
-    hand_over(cluster, None, None);
+    hand_over(cluster);
     cluster.remove_client(fenced);
     set_limits(cluster, VOLUME, limit_requests(20));
     (0..80).for_each(|block| _ = cluster.start_read(reader, block));

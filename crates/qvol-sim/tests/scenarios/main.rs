@@ -41,6 +41,7 @@ mod stalls;
 mod takeover;
 mod third_copy;
 mod unreadable_tables;
+mod weaker_rules;
 mod writer_role;
 mod writes;
 mod zombies;

@@ -3,7 +3,7 @@
 use crate::{cluster::*, writer_role::hand_over};
 
 fn is_acquire(message: &Message) -> bool {
-    matches!(message, Message::ToController(_, FrontendMessage::Report(report))
+    matches!(message, Message::ToController(_, FrontendMessage::Report { report, .. })
         if !report.claims.is_empty())
 }
 
@@ -98,7 +98,7 @@ fn sector_writes_that_wait_for_one_block_share_an_entry() {
 fn the_writer_changes_only_after_its_entries_are_committed() {
     run_scenario(|cluster| {
         let old_client = cluster.attach_writer(F);
-        let old_writer = cluster.get_config(VOLUME).writer.clone();
+        let old_grant = cluster.get_config(VOLUME).writer.grant.clone();
         let appends = cluster.intercept(Action::Hold, &[A], ANY, match_request!(Append { .. }));
         let pending = cluster.start_write(old_client, X);
         cluster.wait_for_match(appends);
@@ -108,7 +108,7 @@ fn the_writer_changes_only_after_its_entries_are_committed() {
         let acquires = cluster.intercept(Action::Watch, &[F], ANY, is_acquire);
         let announcements = cluster.intercept(Action::Watch, ANY, ANY, move |message| {
             matches!(message, Message::ToFrontend(_, qvol_core::ControllerMessage::Status(status))
-                if status.config.writer != old_writer)
+                if status.config.writer.grant != old_grant)
         });
         let client = cluster.connect(F);
         let write = cluster.start_write(client, Y);
@@ -128,13 +128,13 @@ fn a_delayed_acquire_does_not_take_the_volume_back() {
         let acquires = cluster.intercept(Action::Duplicate, &[F], ANY, is_acquire);
         let old_client = cluster.attach_writer(F);
         cluster.remove_client(old_client);
-        cluster.run_until(TIMEOUT, |world| world.get_config(VOLUME).writer.is_none());
+        cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).writer.has_holder());
         cluster.run_for(from_millis(100));
 
         assert!(!cluster.get_matches(acquires).is_empty());
         cluster.remove_rules(&[acquires]);
         cluster.run_for(from_millis(100));
-        assert_eq!(cluster.get_config(VOLUME).writer, None);
+        assert_eq!(cluster.get_config(VOLUME).writer.holders, []);
     });
 }
 
@@ -168,30 +168,21 @@ fn a_second_writer_waits_then_fails_and_succeeds_after_a_handover() {
         let value = cluster.write(first, X);
         assert_eq!(cluster.read(second, X), value);
 
-        for (client, node) in [(second, B), (first, A)] {
-            let to = Some(cluster.get_node_id(node));
-            hand_over(cluster, to, None);
-            assert!(cluster.time_write(client, X) < from_millis(1000));
-        }
+        hand_over(cluster);
+        assert!(cluster.time_write(second, X) < from_millis(1000));
     });
 }
 
 #[test]
-fn a_handover_to_an_absent_frontend_leaves_the_volume_writable_within_10_s_of_a_majority() {
+fn a_handover_leaves_the_volume_writable_within_10_s_of_a_majority() {
     run_scenario(|cluster| {
         cluster.attach_writer(F);
         [F, A, B, D].into_iter().for_each(|node| cluster.cut_power(node));
-        let to = Some(cluster.get_node_id(D));
         cluster.run_for(from_millis(3000));
         cluster.start_node(B);
         let (start_time, client) = (cluster.get_time(), cluster.add_client(C, VOLUME));
         let write = cluster.start_write(client, X);
-        // The reservation starts just before the client would displace the silent writer.
-        // That writer's timeout starts with the controller, and not with the handshake's reply.
-        cluster.get_volume_status(C, VOLUME).unwrap();
-        cluster.check_blocked(write, from_millis(2800));
-        hand_over(cluster, to, None);
-        cluster.check_blocked(write, from_millis(1500));
+        hand_over(cluster);
         cluster.finish_write(write);
         assert!(cluster.get_time() - start_time < TIMEOUT);
     });

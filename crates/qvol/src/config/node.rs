@@ -127,11 +127,17 @@ impl Default for NodeConfig {
 impl NodeConfig {
     /// Checks `table`, and resolves its relative paths against `directory`.
     pub fn from_table(mut table: toml::Table, directory: &Path) -> anyhow::Result<Self> {
-        ensure!(
-            !table.contains_key("writer_timeout"),
-            "`writer_timeout` no longer exists, because silence never moves the writer role; delete \
-             that line, and run `qvol volume handover` after a writer's host has failed"
-        );
+        // A node must start with the config of an earlier release. Logging needs the config.
+        if table.remove("writer_timeout").is_some() {
+            static WARNING: std::sync::Once = std::sync::Once::new();
+            WARNING.call_once(|| {
+                eprintln!(
+                    "warning: `writer_timeout` has no effect, because silence no longer moves the \
+                     writer role; delete it from the config, and run `qvol volume handover` after a \
+                     writer's host has failed"
+                )
+            });
+        }
         if directory == Path::new(super::SYSTEM_DIRECTORY) {
             table.entry("state_directory").or_insert(SYSTEM_STATE_DIRECTORY.into());
         }

@@ -9,7 +9,9 @@ use crate::{
     context::Context,
     flow::Exchange,
     gateway::rendezvous::list_rendezvous_hosts,
-    timing::{CONNECTED_TIMEOUT, READER_SETTLE_TIME, SESSION_TIMEOUT, STARTUP_GRACE},
+    timing::{
+        CONNECTED_TIMEOUT, READER_SETTLE_TIME, REFUSAL_DELAY, SESSION_TIMEOUT, STARTUP_GRACE,
+    },
 };
 
 const MAX_SESSION_COUNT: usize = 4096;
@@ -238,6 +240,9 @@ impl Sessions {
         if records.is_empty() {
             return;
         }
+        // Rounded down, so that an overloaded link can drop a repeated check as a duplicate.
+        let excess_nanos = context.now.as_nanos() % REFUSAL_DELAY.as_nanos();
+        let asked_at = context.now - Duration::from_nanos(excess_nanos as u64);
         let mut targets: BTreeMap<NodeId, SessionId> = BTreeMap::new();
         targets.insert(context.id, SessionId { frontend: context.id, ..Default::default() });
         // An open session comes last, because it has the best route.
@@ -253,7 +258,7 @@ impl Sessions {
             if clients.is_empty() {
                 continue;
             }
-            let message = ControllerMessage::CheckClients { asked_at: context.now, clients };
+            let message = ControllerMessage::CheckClients { asked_at, clients };
             if frontend.is_frontend() && !self.is_live(context.now, id) {
                 for node in list_rendezvous_hosts(context.directory.get_catalog(), frontend) {
                     context.send(node, build_message(group, id, message.clone()));

@@ -65,6 +65,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'qvol_oversized_messages_total{instance="a"}', values: '0 1' }
+    alert_rule_test:
+      - { alertname: QvolOversizedMessage, eval_time: 0m }
+      - alertname: QvolOversizedMessage
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations:
+              summary: a has dropped a message that no queue can hold.
+
+  - interval: 1m
+    input_series:
       - { series: 'qvol_volume_writer_displaced{instance="a",volume="vm"}', values: '1x2' }
     alert_rule_test:
       - { alertname: QvolWriterDisplaced, eval_time: 0m }

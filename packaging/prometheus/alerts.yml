@@ -39,6 +39,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found a violated invariant or a loss of state."
 
+      - alert: QvolOversizedMessage
+        expr: qvol_oversized_messages_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has dropped a message that no queue can hold."
+
       - alert: QvolWriterDisplaced
         expr: qvol_volume_writer_displaced > 0
         for: 1m

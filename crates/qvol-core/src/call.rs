@@ -42,6 +42,11 @@ pub enum HostCall {
     /// Returns [`Reply::Host`], whose configs have no `events` and no `epoch_history`. Those are
     /// most of the bytes, and a survey of all hosts needs neither. A recovered volume keeps its last epoch.
     GetBriefStatus,
+    /// Continues one of those two after a [`Reply::HostPage`]. The calling gateway does that by itself.
+    GetStatusPage {
+        first_volume: VolumeId,
+        is_brief: bool,
+    },
     /// Returns [`Reply::Volumes`]: those controlled here that have recent requests, with brief configs.
     ListBusyVolumes,
     /// Returns [`Reply::Replicas`]: those whose [`crate::compute_name_hash`] is one of these.
@@ -118,6 +123,11 @@ pub enum Reply {
     Location(VolumeLocation),
     NameQueries(Vec<NameQuery>),
     Host(Box<HostStatus>),
+    /// A status whose lists end before `next_volume`. Only gateways see this.
+    HostPage {
+        status: Box<HostStatus>,
+        next_volume: VolumeId,
+    },
     Replica(Member),
     /// The name's hash and the volume of each.
     Replicas(Vec<(u32, VolumeId)>),

@@ -96,5 +96,9 @@ pub struct LoopMetrics {
     pub link_failure_count: u64,
     /// Messages to peers that were dropped because a queue was full or a dial failed.
     pub dropped_message_count: u64,
+    /// Messages between threads that were dropped because the receiver's mailbox was full.
+    pub mailbox_overflow_count: u64,
+    /// Messages that were dropped because no queue can hold them. Each is a bug.
+    pub oversized_message_count: u64,
     pub iteration_count: u64,
 }

@@ -12,11 +12,20 @@ struct Host {
     shards: BTreeMap<Slot, Shard<MemoryStorage>>,
     /// This shard does not run, and its messages are dropped.
     hung_slot: Option<Slot>,
+    /// The shards' updates with these indexes, counted from 0, are dropped.
+    lost_updates: Vec<usize>,
+    update_count: usize,
+    max_message_bytes: usize,
     now: Duration,
 }
 
 impl Host {
     fn new(slots: &[Slot]) -> Self {
+        Self::with_storage(slots, &MemoryStorage::default())
+    }
+
+    /// Each shard starts on a copy of `storage`.
+    fn with_storage(slots: &[Slot], storage: &MemoryStorage) -> Self {
         let gateway = Gateway::new(GatewayOptions {
             machine: Default::default(),
             role: Role::Host(HostInfo::new("host".into(), String::new())),
@@ -35,10 +44,18 @@ impl Host {
                 start_time: Duration::ZERO,
                 evidence: DiskEvidence::default(),
             };
-            (slot, Shard::new(options, MemoryStorage::default()).unwrap())
+            (slot, Shard::new(options, storage.clone()).unwrap())
         };
         let shards = slots.iter().map(open_shard).collect();
-        let mut host = Self { gateway, shards, hung_slot: None, now: Duration::ZERO };
+        let mut host = Self {
+            gateway,
+            shards,
+            hung_slot: None,
+            lost_updates: Vec::new(),
+            update_count: 0,
+            max_message_bytes: 0,
+            now: Duration::ZERO,
+        };
         host.run_step();
         host
     }
@@ -51,7 +68,12 @@ impl Host {
             shard.set_time(self.now);
             shard.poll();
             while let Some((_, message)) = shard.pop_message() {
-                self.gateway.handle_message(shard.get_endpoint(), message);
+                let is_update = matches!(message, Message::ShardUpdate(_));
+                self.max_message_bytes = self.max_message_bytes.max(message.estimate_bytes());
+                if !(is_update && self.lost_updates.contains(&self.update_count)) {
+                    self.gateway.handle_message(shard.get_endpoint(), message);
+                }
+                self.update_count += usize::from(is_update);
             }
         }
         self.gateway.set_time(self.now);
@@ -144,4 +166,54 @@ fn a_call_to_the_whole_host_succeeds_only_once_every_shard_has_stored_it() {
 fn a_member_that_was_stored_without_a_slot_is_in_the_first() {
     let member: Member = serde_json::from_str(r#"{"replica": "01", "node": "02"}"#).unwrap();
     assert_eq!(member, Member { replica: ReplicaId(1), node: NodeId(2), slot: Slot(0) });
+}
+
+/// Returns a disk with `replica_count` pending replicas, and `tombstone_count` tombstones after their ids.
+fn create_large_disk(replica_count: u64, tombstone_count: u64) -> MemoryStorage {
+    let mut host = Host::new(&SLOTS[..1]);
+    let (node, mut shard) = (host.gateway.get_id(), host.shards.remove(&SLOTS[0]).unwrap());
+    for volume in (0..replica_count + tombstone_count).map(VolumeId) {
+        let call = match volume.0 < replica_count {
+            true => HostCall::CreateReplica { volume, required_bytes: 0 },
+            false => HostCall::TombstoneVolume(volume),
+        };
+        shard.handle_message(node.into(), Message::CallHost { token: volume.0, call });
+    }
+    shard.into_storage()
+}
+
+#[test]
+fn a_large_disk_opens_in_pages_and_no_status_shows_a_part_of_it() {
+    let storage = create_large_disk(2100, 0);
+    for lost_updates in [vec![], vec![1], vec![2, 5]] {
+        let mut host = Host { lost_updates, ..Host::with_storage(&SLOTS[..1], &storage) };
+        let mut status = host.get_status();
+        while !status.has_all_disks() {
+            assert!(host.now < Duration::from_secs(2), "the disk does not open");
+            status = host.get_status();
+        }
+        assert!(status.replicas.iter().map(|replica| replica.volume.0).eq(0..2100));
+        assert!(host.max_message_bytes < 600 << 10, "an update has {}", host.max_message_bytes);
+    }
+}
+
+#[test]
+fn a_status_travels_in_pages() {
+    let mut host = Host::with_storage(&SLOTS[..1], &create_large_disk(300, 20));
+    let (caller, mut call, mut page_lengths) = (NodeId(1), HostCall::GetBriefStatus, Vec::new());
+    loop {
+        host.gateway.handle_message(caller.into(), Message::CallHost { token: 1, call });
+        let Some(Event::Send { message: Message::CallReply { result, .. }, .. }) =
+            host.gateway.pop_event()
+        else {
+            panic!("the gateway sent no reply");
+        };
+        let Ok(Reply::Host(status) | Reply::HostPage { status, .. }) = &result else {
+            panic!("{result:?}")
+        };
+        page_lengths.push((status.replicas.len(), status.deleted_volumes.len()));
+        let Ok(Reply::HostPage { next_volume, .. }) = result else { break };
+        call = HostCall::GetStatusPage { first_volume: next_volume, is_brief: true };
+    }
+    assert_eq!(page_lengths, [(256, 0), (44, 20)]);
 }

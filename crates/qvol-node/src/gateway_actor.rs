@@ -204,6 +204,8 @@ impl GatewayActor {
             metrics.link_count += link_metrics.connection_count;
             metrics.link_failure_count += link_metrics.failed_connections;
             metrics.dropped_message_count += link_metrics.dropped_messages;
+            metrics.mailbox_overflow_count += link_metrics.mailbox_overflows;
+            metrics.oversized_message_count += link_metrics.oversized_messages;
         }
         self.handle.0.publish_metrics(metrics);
     }

@@ -12,6 +12,14 @@ use std::{
 use mio::{Interest, Registry, Token, unix::SourceFd};
 use rustix::event::{EventfdFlags, eventfd};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PushError {
+    /// The receiver is not running.
+    Full,
+    /// Not even an empty mailbox has room, so a retransmission would fail too.
+    Oversized,
+}
+
 /// Any thread may push. Only a sleeping receiver costs the sender a system call.
 pub struct Mailbox<T> {
     items: Mutex<Vec<T>>,
@@ -32,16 +40,19 @@ impl<T> Mailbox<T> {
         Ok(Self { items, queued_bytes, max_bytes, is_receiver_sleeping, event_fd })
     }
 
-    /// Returns false, and drops `item`, if it does not fit. Call [`Self::wake_receiver`] after a batch.
-    pub fn push(&self, item: T, item_bytes: usize) -> bool {
+    /// Drops `item` if it does not fit. Call [`Self::wake_receiver`] after a batch.
+    pub fn push(&self, item: T, item_bytes: usize) -> Result<(), PushError> {
         let item_bytes = item_bytes.max(size_of::<T>());
-        let mut items = self.lock_items();
-        let has_room = self.get_queued_bytes() + item_bytes <= self.max_bytes;
-        if has_room {
-            items.push(item);
-            self.queued_bytes.fetch_add(item_bytes, SeqCst);
+        if item_bytes > self.max_bytes {
+            return Err(PushError::Oversized);
         }
-        has_room
+        let mut items = self.lock_items();
+        if self.get_queued_bytes() + item_bytes > self.max_bytes {
+            return Err(PushError::Full);
+        }
+        items.push(item);
+        self.queued_bytes.fetch_add(item_bytes, SeqCst);
+        Ok(())
     }
 
     pub fn wake_receiver(&self) {
@@ -96,8 +107,8 @@ mod tests {
         let mut poll = Poll::new().unwrap();
         let mailbox = Mailbox::new(100, poll.registry(), Token(0)).unwrap();
         assert_eq!(
-            [(1u8, 60), (2, 60), (3, 40)].map(|(item, bytes)| mailbox.push(item, bytes)),
-            [true, false, true]
+            [(1u8, 60), (2, 60), (3, 40), (4, 101)].map(|(item, bytes)| mailbox.push(item, bytes)),
+            [Ok(()), Err(PushError::Full), Ok(()), Err(PushError::Oversized)]
         );
         mailbox.wake_receiver();
         assert!(!wait_for_wakeup(&mut poll, Duration::ZERO));
@@ -108,7 +119,7 @@ mod tests {
 
         assert!(mailbox.prepare_sleep());
         for is_woken in [true, false] {
-            assert!(mailbox.push(4, 0));
+            mailbox.push(4, 0).unwrap();
             mailbox.wake_receiver();
             assert_eq!(wait_for_wakeup(&mut poll, Duration::ZERO), is_woken);
         }
@@ -126,7 +137,7 @@ mod tests {
                 scope.spawn(move || {
                     let mut items = Vec::new();
                     for round in 0..ROUND_COUNT {
-                        assert!(other.push(round, 0));
+                        other.push(round, 0).unwrap();
                         other.wake_receiver();
                         while items.is_empty() {
                             let timeout = Duration::from_secs(60);

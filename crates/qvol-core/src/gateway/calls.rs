@@ -1,12 +1,11 @@
 //! Carries administrative calls to their target, and answers those addressed to this host.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use super::{Gateway, lookup::Waiter, shard_calls::Caller};
+use super::{Gateway, host_status::join_pages, lookup::Waiter, shard_calls::Caller};
 use crate::{
-    Call, CallError, CallResult, Copies, DiskSpace, Endpoint, Epoch, Event, HostCall, HostStatus,
-    Message, ReplicaStatus, Reply, StoredName, VolumeConfig, VolumeId, VolumeStatus,
-    compute_name_hash, timing::RETRANSMIT_INTERVAL,
+    Call, CallError, CallResult, Copies, Endpoint, Epoch, Event, HostCall, HostStatus, Message,
+    ReplicaStatus, Reply, StoredName, VolumeId, compute_name_hash, timing::RETRANSMIT_INTERVAL,
 };
 
 const MAX_CALL_COUNT: usize = 1 << 15;
@@ -19,6 +18,8 @@ pub(super) struct OutgoingCall {
     sent_at: Option<Duration>,
     /// The controller that a volume call was last sent to.
     epoch: Option<Epoch>,
+    /// The earlier pages of a host's status.
+    partial_status: Option<Box<HostStatus>>,
 }
 
 impl Gateway {
@@ -60,6 +61,7 @@ impl Gateway {
                         deadline,
                         sent_at: None,
                         epoch: None,
+                        partial_status: None,
                     },
                 );
                 return match selector {
@@ -72,11 +74,28 @@ impl Gateway {
     }
 
     pub(super) fn finish_call(&mut self, wire_token: u64, result: CallResult) {
-        if let Some(call) = self.calls.remove(&wire_token) {
-            self.context
-                .events
-                .push_back(Event::CallCompleted { token: call.caller_token, result });
-        }
+        let Some(mut outgoing) = self.calls.remove(&wire_token) else { return };
+        let partial_status = outgoing.partial_status.take();
+        let result = match (result, &mut outgoing.call) {
+            (Ok(Reply::HostPage { status, next_volume }), Call::Host(_, call)) => {
+                let is_brief = matches!(
+                    call,
+                    HostCall::GetBriefStatus | HostCall::GetStatusPage { is_brief: true, .. }
+                );
+                *call = HostCall::GetStatusPage { first_volume: next_volume, is_brief };
+                let partial_status = Some(join_pages(partial_status, status));
+                // A duplicate of this page must not answer the request for the next.
+                let token = self.context.allocate_token();
+                self.calls
+                    .insert(token, OutgoingCall { partial_status, sent_at: None, ..outgoing });
+                return self.advance_call(token);
+            }
+            (Ok(Reply::Host(status)), _) => Ok(Reply::Host(join_pages(partial_status, status))),
+            (result, _) => result,
+        };
+        self.context
+            .events
+            .push_back(Event::CallCompleted { token: outgoing.caller_token, result });
     }
 
     /// Advances the calls to `volume`, or all calls.
@@ -134,8 +153,11 @@ impl Gateway {
 
     pub(super) fn answer_host_call(&mut self, from: Endpoint, token: u64, call: HostCall) {
         let reply = match &call {
-            HostCall::GetStatus => self.build_status().map(Reply::Host),
-            HostCall::GetBriefStatus => self.build_status().map(remove_histories).map(Reply::Host),
+            HostCall::GetStatus => self.build_status_page(VolumeId::default(), false),
+            HostCall::GetBriefStatus => self.build_status_page(VolumeId::default(), true),
+            HostCall::GetStatusPage { first_volume, is_brief } => {
+                self.build_status_page(*first_volume, *is_brief)
+            }
             HostCall::ListBusyVolumes => Some(Reply::Volumes(self.list_busy_volumes())),
             HostCall::FindReplicas(name_hashes) => self.find_replicas(name_hashes),
             HostCall::ListCopies(volume) => self.list_copies(*volume),
@@ -187,69 +209,4 @@ impl Gateway {
         ((self.shards.are_all_open() && hung.is_empty()) || !replicas.is_empty())
             .then_some(Reply::Copies(Copies { replicas, location, cached_config }))
     }
-
-    fn list_busy_volumes(&self) -> Vec<VolumeStatus> {
-        let statuses = self.controllers.values().filter_map(|it| it.build_status(&self.context));
-        let mut statuses = Vec::from_iter(
-            statuses.filter(|it| it.usage.as_ref().is_some_and(|it| it.totals != it.earlier)),
-        );
-        statuses.iter_mut().for_each(|status| remove_history(&mut status.config));
-        statuses
-    }
-
-    fn build_status(&self) -> Option<Box<HostStatus>> {
-        let context = &self.context;
-        let disks = || self.shards.list_disks().map(|(_, disk)| disk);
-        let first_disk = disks().next();
-        let space = DiskSpace {
-            reserve_bytes: disks().map(|disk| disk.space.reserve_bytes).sum(),
-            capacity_bytes: disks().map(|disk| disk.space.capacity_bytes).sum(),
-            free_bytes: disks().map(|disk| disk.space.free_bytes).sum(),
-            is_full: first_disk.is_some() && disks().all(|disk| disk.space.is_full),
-        };
-        Some(Box::new(HostStatus {
-            host: context.directory.get_own_host()?.clone(),
-            uptime: self.clock.get_uptime(),
-            shards: self.shards.list_states(context),
-            space,
-            boot_number: first_disk.map_or(0, |disk| disk.boot_number),
-            marker: first_disk.map(|disk| disk.marker).unwrap_or_default(),
-            volumes: self
-                .controllers
-                .values()
-                .filter_map(|controller| controller.build_status(context))
-                .collect(),
-            replicas: self.shards.list_statuses(context).collect(),
-            attachments: self.frontend.list_statuses(context),
-            deleted_volumes: self.shards.list_deleted_volumes().into_iter().collect(),
-            resync_limits: first_disk.map_or(context.settings.resync, |disk| disk.resync_limits),
-            is_replacement_suspended: context.is_replacement_suspended(),
-            incidents: self.list_incidents(),
-            path_faults: self.context.path_faults.to_vec(),
-            unix_time: context.unix_time.wrapping_add_signed(self.clock_step_seconds),
-            certificate_expiries: self.certificate_expiries.clone(),
-            closed_listeners: self.closed_listeners.clone(),
-            duplicate_peers: (self.duplicate_peers.iter())
-                .map(|peer| context.directory.get_host_name(*peer))
-                .collect(),
-            counters: disks()
-                .fold(context.counters.clone(), |sum, disk| sum + disk.counters.clone()),
-        }))
-    }
-}
-
-fn remove_histories(mut status: Box<HostStatus>) -> Box<HostStatus> {
-    let replica_configs = status.replicas.iter_mut().filter_map(|replica| replica.config.as_mut());
-    let volume_configs = status.volumes.iter_mut().map(|volume| &mut volume.config);
-    replica_configs.chain(volume_configs).for_each(remove_history);
-    status
-}
-
-fn remove_history(config: &mut Arc<VolumeConfig>) {
-    let config = Arc::make_mut(config);
-    let last_epoch = config.epoch_history.0.pop().filter(|_| config.recovered_from.is_some());
-    (config.events, config.epoch_archives) = Default::default();
-    // `VolumeConfig::may_descend_from` needs it.
-    config.epoch_history.0 = Vec::from_iter(last_epoch);
-    config.rollbacks = Default::default();
 }

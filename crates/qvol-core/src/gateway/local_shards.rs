@@ -92,16 +92,20 @@ impl ShardView {
 pub(super) struct LocalShards {
     /// `None` until the shard's disk is open.
     by_slot: BTreeMap<Slot, Option<ShardView>>,
+    /// Each replaces its entry of `by_slot` with the last page of the whole state.
+    partial_views: BTreeMap<Slot, ShardView>,
     has_new_election: bool,
 }
 
 impl LocalShards {
     pub fn new(slots: &[Slot]) -> Self {
-        Self { by_slot: slots.iter().map(|slot| (*slot, None)).collect(), has_new_election: false }
+        let by_slot = slots.iter().map(|slot| (*slot, None)).collect();
+        Self { by_slot, partial_views: BTreeMap::new(), has_new_election: false }
     }
 
     pub fn set_slots(&mut self, slots: &[Slot]) {
         self.by_slot = slots.iter().map(|it| (*it, self.by_slot.remove(it).flatten())).collect();
+        self.partial_views.retain(|slot, _| slots.contains(slot));
     }
 
     /// Returns false, and applies nothing, if an earlier update is missing.
@@ -113,21 +117,24 @@ impl LocalShards {
     ) -> bool {
         let Some(entry) = self.by_slot.get_mut(&slot) else { return false };
         if update.sequence == 0 {
-            let mut replicas = entry.take().map(|old| old.replicas).unwrap_or_default();
+            let mut replicas = entry.as_ref().map(|old| old.replicas.clone()).unwrap_or_default();
             let ids = BTreeSet::from_iter(update.replicas.iter().map(|it| it.status.replica));
             replicas.retain(|id, _| ids.contains(id));
-            *entry = Some(ShardView {
-                incarnation: update.incarnation,
-                next_sequence: Some(0),
-                updated_at: context.now,
-                shard_time: update.now,
-                disk: update.disk.clone(),
-                replicas,
-                tombstones: BTreeMap::new(),
-                checked_witnesses: BTreeSet::new(),
-            });
+            self.partial_views.insert(
+                slot,
+                ShardView {
+                    incarnation: update.incarnation,
+                    next_sequence: Some(0),
+                    updated_at: context.now,
+                    shard_time: update.now,
+                    disk: update.disk.clone(),
+                    replicas,
+                    tombstones: BTreeMap::new(),
+                    checked_witnesses: BTreeSet::new(),
+                },
+            );
         }
-        let Some(view) = entry else { return false };
+        let Some(view) = self.partial_views.get_mut(&slot).or(entry.as_mut()) else { return false };
         let expected = (view.incarnation, view.next_sequence.take());
         if expected != (update.incarnation, Some(update.sequence)) {
             return false;
@@ -143,6 +150,11 @@ impl LocalShards {
         }
         view.tombstones.extend(update.tombstones.iter().map(|it| (it.volume, it.clone())));
         view.checked_witnesses.extend(&update.checked_witnesses);
+        if !update.has_next_page
+            && let Some(view) = self.partial_views.remove(&slot)
+        {
+            *entry = Some(view);
+        }
         true
     }
 
@@ -188,7 +200,7 @@ impl LocalShards {
 
     /// Returns the shard's incarnation, unless one of its updates is missing.
     pub fn get_incarnation(&self, slot: Slot) -> Option<Incarnation> {
-        let view = self.by_slot.get(&slot)?.as_ref()?;
+        let view = self.partial_views.get(&slot).or(self.by_slot.get(&slot)?.as_ref())?;
         view.next_sequence.map(|_| view.incarnation)
     }
 
@@ -303,8 +315,16 @@ impl LocalShards {
         })
     }
 
-    pub fn list_deleted_volumes(&self) -> BTreeSet<VolumeId> {
-        let tombstones = self.list_views().flat_map(|(_, view)| view.tombstones.values());
-        tombstones.filter(|config| config.is_deleted).map(|config| config.volume).collect()
+    /// Returns the first `max_count` volumes from `first_volume` on that have the tombstone of a deletion.
+    pub fn list_deleted_volumes(&self, first_volume: VolumeId, max_count: usize) -> Vec<VolumeId> {
+        let volumes = self.list_views().flat_map(|(_, view)| {
+            let tombstones = view.tombstones.range(first_volume..);
+            tombstones.filter(|(_, config)| config.is_deleted).map(|(id, _)| *id).take(max_count)
+        });
+        let mut volumes = Vec::from_iter(volumes);
+        volumes.sort_unstable();
+        volumes.dedup();
+        volumes.truncate(max_count);
+        volumes
     }
 }

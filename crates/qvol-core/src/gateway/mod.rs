@@ -8,6 +8,7 @@ pub(crate) mod controller;
 mod dispatch;
 pub(crate) mod frontend;
 mod gossip;
+mod host_status;
 mod invitations;
 mod local_shards;
 mod lookup;

@@ -13,7 +13,9 @@ impl Gateway {
         if !self.shards.apply_update(context, slot, &update) {
             return self.send_gateway_update(slot, Vec::new());
         }
-        let is_draining = self.shards.list_disks().any(|(_, disk)| disk.is_draining);
+        // The disk of a partial view is not listed yet.
+        let is_draining =
+            update.disk.is_draining || self.shards.list_disks().any(|(_, disk)| disk.is_draining);
         if !context.directory.publish_draining_flag(is_draining, context.unix_time)
             && update.disk.is_draining
             && !update.disk.is_hung
@@ -29,6 +31,8 @@ impl Gateway {
         }
         if update.sequence == 0 {
             self.send_gateway_update(slot, self.witnesses.list_by_node());
+        } else if update.has_next_page {
+            self.send_gateway_update(slot, Vec::new());
         }
         update.witness_requests.into_iter().for_each(|node| self.send_heartbeat(node));
     }

@@ -191,8 +191,12 @@ impl Message {
             }
             Self::GatewayUpdate(update) => 128 * update.witnesses.len(),
             Self::Catalog(catalog) => 128 * catalog.hosts.len() + 64 * catalog.volumes.len(),
-            Self::CallReply { result: Ok(Reply::Host(status)), .. } => {
+            Self::CallReply {
+                result: Ok(Reply::Host(status) | Reply::HostPage { status, .. }),
+                ..
+            } => {
                 CONFIG_BYTES * (status.volumes.len() + status.replicas.len())
+                    + size_of_val(&*status.deleted_volumes)
             }
             Self::ToReplica(_, ReplicaRequest::Configure(_))
             | Self::ToFrontend(_, ControllerMessage::Status(_))

@@ -10,11 +10,13 @@ use crate::{
 
 /// What has changed in a shard since its previous update. It is sent at least once in each lease
 /// interval, which shows that the shard's thread runs.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ShardUpdate {
     pub(crate) incarnation: Incarnation,
-    /// Counts from 0, and an update with 0 holds the whole state. After a gap, the gateway asks for that.
+    /// Counts from 0, which starts the whole state. After a gap, the gateway asks for that.
     pub(crate) sequence: u64,
+    /// The next update continues this one. The gateway asks for it with a [`GatewayUpdate`].
+    pub(crate) has_next_page: bool,
     /// The shard's time.
     pub(crate) now: Duration,
     pub(crate) disk: DiskSummary,
@@ -32,7 +34,39 @@ pub struct ShardUpdate {
     pub(crate) witness_requests: Vec<NodeId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+impl ShardUpdate {
+    /// Bounds the replicas of a page, and its tombstones.
+    const MAX_PAGE_LENGTH: usize = 1024;
+
+    /// Returns consecutive updates that each fit a mailbox. The first has all other lists.
+    pub(crate) fn split_into_pages(mut self) -> Vec<Self> {
+        let mut replicas = std::mem::take(&mut self.replicas).into_iter();
+        let mut tombstones = std::mem::take(&mut self.tombstones).into_iter();
+        let mut pages = Vec::new();
+        loop {
+            self.replicas = replicas.by_ref().take(Self::MAX_PAGE_LENGTH).collect();
+            self.tombstones = tombstones.by_ref().take(Self::MAX_PAGE_LENGTH).collect();
+            self.has_next_page = replicas.len() + tombstones.len() > 0;
+            let next_page = self.has_next_page.then(|| self.create_next_page());
+            pages.push(self);
+            let Some(next_page) = next_page else { return pages };
+            self = next_page;
+        }
+    }
+
+    fn create_next_page(&self) -> Self {
+        let Self { incarnation, sequence, now, .. } = *self;
+        Self {
+            incarnation,
+            sequence: sequence + 1,
+            now,
+            disk: self.disk.clone(),
+            ..Self::default()
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct DiskSummary {
     pub boot_number: u64,
     /// `None` until this boot is durable, and a quorum may have relied on it.

@@ -303,6 +303,7 @@ impl<S: Storage> Shard<S> {
         let context = &mut self.context;
         (context.hosts, context.is_overloaded) = (update.hosts, update.is_overloaded);
         context.incidents.set_stopped_elsewhere(update.stopped_volumes);
+        context.needs_update |= self.publisher.has_next_page();
         let has_commits = !update.commit_ages.is_empty();
         for ages in update.commit_ages {
             let [started_at, completed_at] = ages.map(|age| context.now.saturating_sub(age));

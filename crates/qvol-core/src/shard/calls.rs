@@ -80,6 +80,7 @@ fn run_call(
     match call {
         HostCall::GetStatus
         | HostCall::GetBriefStatus
+        | HostCall::GetStatusPage { .. }
         | HostCall::ListBusyVolumes
         | HostCall::FindReplicas(_)
         | HostCall::ListCopies(_)

@@ -1,7 +1,7 @@
 //! Tells the gateway what has changed in the shard.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -21,6 +21,8 @@ use crate::{
 pub(super) struct Publisher {
     next_sequence: u64,
     sent_at: Duration,
+    /// The rest of the last update. Later changes wait for it.
+    pages: VecDeque<ShardUpdate>,
     disk: Option<DiskSummary>,
     replicas: BTreeMap<ReplicaId, ReplicaSummary>,
     incidents: Vec<Incident>,
@@ -28,6 +30,10 @@ pub(super) struct Publisher {
 }
 
 impl Publisher {
+    pub fn has_next_page(&self) -> bool {
+        !self.pages.is_empty()
+    }
+
     /// Returns `None` if nothing has changed, and the last update is recent.
     pub fn build_update(
         &mut self,
@@ -37,6 +43,9 @@ impl Publisher {
         rollback_check: &mut RollbackCheck,
         marker: MarkerState,
     ) -> Option<ShardUpdate> {
+        if let Some(page) = self.pages.pop_front() {
+            return Some(ShardUpdate { now: context.now, ..page });
+        }
         let is_whole = self.next_sequence == 0;
         let is_starting = rollback_check.is_starting();
         let summaries =
@@ -55,6 +64,7 @@ impl Publisher {
         let update = ShardUpdate {
             incarnation: context.incarnation,
             sequence: self.next_sequence,
+            has_next_page: false,
             now: context.now,
             checked_witnesses: checked.filter(|it| self.checked_witnesses.insert(*it)).collect(),
             replicas: changed_replicas,
@@ -76,9 +86,10 @@ impl Publisher {
             return None;
         }
         self.disk = Some(update.disk.clone());
-        self.next_sequence += 1;
+        self.pages = update.split_into_pages().into();
+        self.next_sequence += self.pages.len() as u64;
         self.sent_at = context.now;
-        Some(update)
+        self.pages.pop_front()
     }
 
     fn find_change(&mut self, mut summary: ReplicaSummary) -> Option<ReplicaSummary> {

@@ -121,6 +121,10 @@ pub struct LinkMetrics {
     pub received_messages: u64,
     pub received_bytes: u64,
     pub dropped_messages: u64,
+    /// Those of `dropped_messages` that the mailbox of another thread had no room for.
+    pub mailbox_overflows: u64,
+    /// Those of `dropped_messages` that no queue can hold.
+    pub oversized_messages: u64,
     pub failed_connections: u64,
 }
 

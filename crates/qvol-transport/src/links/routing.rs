@@ -3,9 +3,10 @@
 //! Data and resync messages take a link between their two endpoints. Control messages all take the
 //! link between the two gateways. Any link can stand in for one that cannot be dialed.
 
-use qvol_core::{Weight, paths::Symptom};
+use qvol_core::{MAX_MESSAGE_BYTES, Weight, paths::Symptom};
 
 use super::*;
+use crate::mailbox::PushError;
 
 /// What a queued connection counts for in a mailbox, so that a hung shard holds 256 descriptors at most.
 const CONNECTION_BYTES: usize = MAX_MAILBOX_BYTES / 256;
@@ -109,6 +110,10 @@ impl Links {
         {
             return;
         }
+        let bytes = envelope.message.estimate_bytes();
+        if bytes > MAX_MESSAGE_BYTES {
+            self.report_oversized_message(bytes);
+        }
         self.peers.push_message(key, envelope);
         self.mark_link_ready(key);
     }
@@ -201,8 +206,26 @@ impl Links {
         }
         let bytes = mail.estimate_bytes();
         let mailbox = self.unwoken_mailboxes.iter().find(|(part, _)| *part == to);
-        if !mailbox.is_some_and(|(_, mailbox)| mailbox.push(mail, bytes)) {
-            self.metrics.dropped_messages += 1;
+        match mailbox.map(|(_, mailbox)| mailbox.push(mail, bytes)) {
+            Some(Ok(())) => return,
+            Some(Err(PushError::Full)) => self.metrics.mailbox_overflows += 1,
+            Some(Err(PushError::Oversized)) => self.report_oversized_message(bytes),
+            None => {}
+        }
+        self.metrics.dropped_messages += 1;
+    }
+
+    /// Each retransmission fails in the same way, so the log thins out.
+    fn report_oversized_message(&mut self, bytes: usize) {
+        self.metrics.oversized_messages += 1;
+        if self.metrics.oversized_messages.is_power_of_two() {
+            let (part, count) = (self.part, self.metrics.oversized_messages);
+            tracing::error!(
+                ?part,
+                bytes,
+                count,
+                "dropping a message that no queue can hold, which is a bug"
+            );
         }
     }
 

@@ -77,6 +77,9 @@ fn paused_shard_holds_bounded_mail_and_a_stopped_one_refuses() {
     (0..100).for_each(|n| b.links.send(b0.get_endpoint(), wrap_payload(n, payload.clone())));
     let dropped_count = b.links.get_metrics().dropped_messages as usize;
     assert_eq!(100 - dropped_count, (MAX_MAILBOX_BYTES >> 20) - 1);
+    b.links.send(b0.get_endpoint(), build_data_message(0, MAX_MAILBOX_BYTES));
+    let LinkMetrics { mailbox_overflows, oversized_messages, .. } = b.links.get_metrics();
+    assert_eq!((mailbox_overflows as usize, oversized_messages), (dropped_count, 1));
     a.links.send(b0.get_endpoint(), build_data_message(100, 10));
     deliver(&mut a, &mut b, 1);
     run_until([&mut a, &mut b, &mut b0], |[a, _, b0]| b0.has_message(a.id, 100));

@@ -1,0 +1,122 @@
+//! Builds this host's status, in pages that each hold a range of volume ids.
+
+use std::sync::Arc;
+
+use super::Gateway;
+use crate::{DiskSpace, HostStatus, Reply, ShardState, VolumeConfig, VolumeId, VolumeStatus};
+
+/// Of each list that holds configs. With the largest, a page stays far below [`crate::MAX_MESSAGE_BYTES`].
+const MAX_PAGE_CONFIG_COUNT: usize = 256;
+const MAX_PAGE_ID_COUNT: usize = 16 << 10;
+
+impl Gateway {
+    pub(super) fn list_busy_volumes(&self) -> Vec<VolumeStatus> {
+        let statuses = self.controllers.values().filter_map(|it| it.build_status(&self.context));
+        let mut statuses = Vec::from_iter(
+            statuses.filter(|it| it.usage.as_ref().is_some_and(|it| it.totals != it.earlier)),
+        );
+        statuses.iter_mut().for_each(|status| remove_history(&mut status.config));
+        statuses
+    }
+
+    /// Returns [`Reply::HostPage`], or [`Reply::Host`] for the last page.
+    pub(super) fn build_status_page(
+        &self,
+        first_volume: VolumeId,
+        is_brief: bool,
+    ) -> Option<Reply> {
+        let mut status = self.build_status(first_volume)?;
+        let HostStatus { volumes, replicas, attachments, deleted_volumes, .. } = &mut *status;
+        replicas.sort_by_key(|replica| replica.volume);
+        attachments.sort_by_key(|attachment| attachment.volume);
+        let limits = [
+            volumes.get(MAX_PAGE_CONFIG_COUNT).map(|status| status.config.volume),
+            replicas.get(MAX_PAGE_CONFIG_COUNT).map(|replica| replica.volume),
+            attachments.get(MAX_PAGE_CONFIG_COUNT).map(|attachment| attachment.volume),
+            deleted_volumes.get(MAX_PAGE_ID_COUNT).copied(),
+        ];
+        let next_volume = limits.into_iter().flatten().filter(|it| *it > first_volume).min();
+        let is_in_page = |volume| next_volume.is_none_or(|next_volume| volume < next_volume);
+        volumes.retain(|status| is_in_page(status.config.volume));
+        replicas.retain(|replica| is_in_page(replica.volume));
+        attachments.retain(|attachment| is_in_page(attachment.volume));
+        deleted_volumes.retain(|volume| is_in_page(*volume));
+        if is_brief {
+            let replica_configs = replicas.iter_mut().filter_map(|replica| replica.config.as_mut());
+            replica_configs
+                .chain(volumes.iter_mut().map(|it| &mut it.config))
+                .for_each(remove_history);
+        }
+        Some(match next_volume {
+            Some(next_volume) => Reply::HostPage { status, next_volume },
+            None => Reply::Host(status),
+        })
+    }
+
+    /// Its lists start at `first_volume`, and each has the first entry past a page, if there is one.
+    fn build_status(&self, first_volume: VolumeId) -> Option<Box<HostStatus>> {
+        let context = &self.context;
+        let disks = || self.shards.list_disks().map(|(_, disk)| disk);
+        let first_disk = disks().next();
+        let space = DiskSpace {
+            reserve_bytes: disks().map(|disk| disk.space.reserve_bytes).sum(),
+            capacity_bytes: disks().map(|disk| disk.space.capacity_bytes).sum(),
+            free_bytes: disks().map(|disk| disk.space.free_bytes).sum(),
+            is_full: first_disk.is_some() && disks().all(|disk| disk.space.is_full),
+        };
+        Some(Box::new(HostStatus {
+            host: context.directory.get_own_host()?.clone(),
+            uptime: self.clock.get_uptime(),
+            shards: self.shards.list_states(context),
+            space,
+            boot_number: first_disk.map_or(0, |disk| disk.boot_number),
+            marker: first_disk.map(|disk| disk.marker).unwrap_or_default(),
+            volumes: (self.controllers.range(first_volume..))
+                .filter_map(|(_, controller)| controller.build_status(context))
+                .take(MAX_PAGE_CONFIG_COUNT + 1)
+                .collect(),
+            replicas: (self.shards.list_statuses(context))
+                .filter(|replica| replica.volume >= first_volume)
+                .collect(),
+            attachments: (self.frontend.list_statuses(context).into_iter())
+                .filter(|attachment| attachment.volume >= first_volume)
+                .collect(),
+            deleted_volumes: self.shards.list_deleted_volumes(first_volume, MAX_PAGE_ID_COUNT + 1),
+            resync_limits: first_disk.map_or(context.settings.resync, |disk| disk.resync_limits),
+            is_replacement_suspended: context.is_replacement_suspended(),
+            incidents: self.list_incidents(),
+            path_faults: self.context.path_faults.to_vec(),
+            unix_time: context.unix_time.wrapping_add_signed(self.clock_step_seconds),
+            certificate_expiries: self.certificate_expiries.clone(),
+            closed_listeners: self.closed_listeners.clone(),
+            duplicate_peers: (self.duplicate_peers.iter())
+                .map(|peer| context.directory.get_host_name(*peer))
+                .collect(),
+            counters: disks()
+                .fold(context.counters.clone(), |sum, disk| sum + disk.counters.clone()),
+        }))
+    }
+}
+
+/// Appends `page` to the `earlier` ones. A disk that did not run during one of them counts as not running.
+pub(super) fn join_pages(
+    earlier: Option<Box<HostStatus>>,
+    page: Box<HostStatus>,
+) -> Box<HostStatus> {
+    let Some(mut status) = earlier else { return page };
+    status.shards.extend(page.shards.into_iter().filter(|(_, it)| *it != ShardState::Running));
+    status.volumes.extend(page.volumes);
+    status.replicas.extend(page.replicas);
+    status.attachments.extend(page.attachments);
+    status.deleted_volumes.extend(page.deleted_volumes);
+    status
+}
+
+fn remove_history(config: &mut Arc<VolumeConfig>) {
+    let config = Arc::make_mut(config);
+    let last_epoch = config.epoch_history.0.pop().filter(|_| config.recovered_from.is_some());
+    (config.events, config.epoch_archives) = Default::default();
+    // `VolumeConfig::may_descend_from` needs it.
+    config.epoch_history.0 = Vec::from_iter(last_epoch);
+    config.rollbacks = Default::default();
+}

@@ -8,6 +8,7 @@ fails for another reason than its bug.
 import argparse
 import collections
 import importlib
+import json
 import os
 import resource
 import shlex
@@ -57,6 +58,7 @@ def run_in_namespaces(case):
     except Exception as error:  # noqa: BLE001
         traceback.print_exc(file=sys.stdout)
         exit_code, message = EXIT_ERROR, repr(error)
+    print(message)
     Path("message").write_text(" ".join(message.split()))
     os._exit(exit_code)
 
@@ -126,6 +128,9 @@ def main():
         "--log-directory", type=Path, default=DIRECTORY / "../../target/regressions"
     )
     parser.add_argument("--list", action="store_true", help="print the cases' names")
+    parser.add_argument(
+        "--describe", action="store_true", help="print the cases as JSON"
+    )
     parser.add_argument("--in-namespaces", help=argparse.SUPPRESS)
     options = parser.parse_args()
     for path in sorted(DIRECTORY.glob("cases/*/*.py")):
@@ -142,6 +147,20 @@ def main():
     }
     if unknown_names := expected_failures - CASES.keys():
         parser.error(f"expected_failures.txt lists unknown cases: {unknown_names}")
+    if options.describe:
+        print(
+            json.dumps(
+                [
+                    vars(case)
+                    | {
+                        "function": None,
+                        "is_expected_failure": name in expected_failures,
+                    }
+                    for name, case in CASES.items()
+                ]
+            )
+        )
+        return
     filters = options.filters or [""]
     cases = [
         case

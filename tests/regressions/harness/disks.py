@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .blocks import BLOCK_SIZE, MIB
 from .processes import cleanup_stack, create_directory, run_command, start_process
-from .verdicts import Skipped, require_condition
+from .verdicts import require_condition
 
 # Never enable fast_commit: replaying it over large sparse files can lock up the kernel.
 MKFS_COMMANDS = {
@@ -24,8 +24,7 @@ class LoopDisk:
 
     def __init__(self, size, file_system="ext4", is_volatile=False):
         for path in ["/dev/loop-control"] + ["/dev/fuse"] * is_volatile:
-            if not os.path.exists(path):
-                raise Skipped(f"{path} does not exist")
+            assert os.path.exists(path), f"{path} does not exist"
         directory = create_directory()
         self.mount_point, self.backing_directory = (
             directory / "mount",

@@ -7,15 +7,12 @@ import tempfile
 import threading
 from pathlib import Path
 
-from .verdicts import Skipped
-
 cleanup_stack = contextlib.ExitStack()
 
 
 def get_program(variable="QVOL"):
     """QVOL is the program under test, QVOL_OLD release 0.1.0, and QVOL_QEMU qemu-system-x86_64."""
-    if not os.environ.get(variable):
-        raise Skipped(f"{variable} is not set")
+    assert os.environ.get(variable), f"{variable} is not set"
     return os.environ[variable]
 
 

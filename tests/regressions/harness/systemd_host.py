@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .processes import cleanup_stack, create_directory, run_command, start_process
 from .routed_cluster import build_namespace_prefix
-from .verdicts import Skipped, require_condition, wait_until
+from .verdicts import require_condition, wait_until
 
 PACKAGING_DIRECTORY = Path(
     os.environ.get("QVOL_PACKAGING", Path(__file__).parents[3] / "packaging")
@@ -53,8 +53,7 @@ class SystemdHost:
         hierarchies = run_command(
             "findmnt", "-n", "-t", "cgroup2", "-o", "TARGET", check=False
         ).stdout.split()
-        if not hierarchies or not (SYSTEMD_DIRECTORY / "systemd").exists():
-            raise Skipped("the machine lacks systemd or a cgroup2 mount")
+        assert hierarchies, "the machine has no cgroup2 mount"
         lines = Path("/proc/self/cgroup").read_text().splitlines()
         own_cgroup = next(line[3:] for line in lines if line.startswith("0::"))
         self.cgroup = Path(f"{hierarchies[0]}{own_cgroup}/qvol-{os.urandom(6).hex()}")

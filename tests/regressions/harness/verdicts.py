@@ -11,7 +11,7 @@ class BugShown(Exception):
 
 
 class Skipped(Exception):
-    """The machine lacks a prerequisite, or a fault that is a race missed its window."""
+    """A fault that is a race missed its window. A missing prerequisite is a failure instead."""
 
 
 @dataclasses.dataclass

@@ -3,6 +3,7 @@
 use std::{
     cell::RefCell,
     collections::BTreeSet,
+    env,
     ffi::OsStr,
     fs::{self, File},
     os::unix::net::UnixStream,
@@ -41,7 +42,11 @@ pub fn acquire_cluster_permit() -> Arc<File> {
         return permit;
     }
     let permit_count = thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_CLUSTER);
-    let directory = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    // `tests/run.py` has already reserved the cores, so its tests lock in their own directories.
+    let directory = match env::var_os("QVOL_TEST_HAS_CORES") {
+        Some(_) => env::temp_dir(),
+        None => env!("CARGO_TARGET_TMPDIR").into(),
+    };
     loop {
         for index in 0..permit_count {
             let file = File::create(directory.join(format!("cluster-{index}.lock"))).unwrap();

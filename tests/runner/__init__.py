@@ -1,0 +1,1 @@
+"""Runs all suites as one pool of processes. See docs/testing.md."""

@@ -1,8 +1,8 @@
 //! A peer's byte stream decodes in any split as a plain parser reads it, and each message in it round-trips.
 #![no_main]
 
-use qvol_core::{MAX_MESSAGE_BYTES, Message};
-use qvol_transport::frame::{FrameDecoder, Hello, decode_payload};
+use qvol_core::MAX_MESSAGE_BYTES;
+use qvol_transport::wire::{Frame, FrameDecoder, Hello};
 
 /// Returns the complete payloads in `stream`, and whether no header exceeds the limit.
 fn parse_frames(mut stream: &[u8]) -> (Vec<&[u8]>, bool) {
@@ -31,9 +31,10 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     assert_eq!((result.is_ok(), expected.next()), (is_valid, None));
     for payload in payloads.into_iter().chain([stream]) {
         let _ = Hello::decode(payload);
-        if let Ok((message, _)) = postcard::take_from_bytes::<Message>(payload) {
-            let encoded = postcard::to_stdvec(&message).unwrap();
-            assert_eq!(decode_payload::<Message>(&encoded).unwrap(), message);
+        if let Ok(Some(frame)) = Frame::decode(payload) {
+            let mut encoded = Vec::new();
+            frame.write(&mut encoded).unwrap();
+            assert_eq!(Frame::decode(&encoded[size_of::<u32>()..]).unwrap(), Some(frame));
         }
     }
 });

@@ -12,7 +12,7 @@ use axum::{
 };
 use qvol_catalog::Operation;
 use qvol_core::{Call, HostCall, VolumeCall, VolumeId, VolumeSelector, VolumeState};
-use qvol_transport::frame::WIRE_VERSION;
+use qvol_transport::wire::WIRE_VERSIONS;
 use serde::{Deserialize, de::DeserializeOwned};
 use utoipa::{
     IntoParams, OpenApi,
@@ -288,7 +288,7 @@ async fn get_node(State(service): Shared) -> ApiResult<impl IntoResponse> {
     let catalog = service.cluster.get_catalog().await?;
     let node = service.cluster.node.get_node_id();
     let name = catalog.hosts.get(&node).map_or_else(|| node.to_string(), |host| host.name.clone());
-    Ok(([(WIRE_VERSION_HEADER, WIRE_VERSION.to_string())], Json(name)))
+    Ok(([(WIRE_VERSION_HEADER, WIRE_VERSIONS.end().to_string())], Json(name)))
 }
 
 /// The CAs that this node uses, and the certificates of the clients that are connected to it.

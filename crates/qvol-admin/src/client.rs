@@ -17,7 +17,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
 use qvol_core::VolumeSelector;
-use qvol_transport::{frame::WIRE_VERSION, set_silence_timeout};
+use qvol_transport::{set_silence_timeout, wire::WIRE_VERSIONS};
 use rustls::{ClientConfig, pki_types::ServerName};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
@@ -44,7 +44,7 @@ type TransportResult<T> = Result<T, TransportError>;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "it runs another release, without wire version {WIRE_VERSION}: see the changelog's upgrade steps"
+    "it runs another release, without wire version {}: see the changelog's upgrade steps", WIRE_VERSIONS.end()
 )]
 struct OtherRelease;
 
@@ -335,10 +335,11 @@ impl Client {
         let (mut connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(driver);
         let response = send_request(&mut connection, Method::GET, "/v1/node", Bytes::new()).await?;
-        let version = response.headers().get(WIRE_VERSION_HEADER).cloned();
+        let header = response.headers().get(WIRE_VERSION_HEADER);
+        let version: Option<u8> = header.and_then(|value| value.to_str().ok()?.parse().ok());
         decode_response::<String>(response).await??;
         // Such a node takes every upgraded host for dead, and runs commands by its own rules.
-        if version.is_none_or(|version| version != WIRE_VERSION.to_string()) {
+        if version.is_none_or(|version| version < *WIRE_VERSIONS.start()) {
             return Err(OtherRelease.into());
         }
         Ok(connection)

@@ -62,6 +62,7 @@ pub fn build_status(
     problems.extend(risks::diagnose_isolation(&node, &hosts));
     problems.extend(risks::diagnose_certificates(survey, &node, own_expiries));
     problems.extend(risks::diagnose_clocks(survey));
+    mixed_versions::diagnose_versions(survey, &mut problems);
     qualify_actions(&mut problems);
     problems.sort_by_key(|problem| (problem.severity, problem.kind, Reverse(problem.age_seconds)));
     resyncs.sort_by_key(|resync| !resync.progress.is_running);
@@ -90,9 +91,8 @@ impl Problem {
         use ProblemKind::*;
         let severity = match kind {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
-            | VolumeFull | StateLost | InvariantViolated | NameConflict | DuplicateNode => {
-                Severity::Critical
-            }
+            | VolumeFull | StateLost | InvariantViolated | NameConflict | DuplicateNode
+            | IncompatibleVersion => Severity::Critical,
             HostUnreachable | PathFailing | HostSlow | HostFull | DiskCopied | MarkerUnwritable
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | LeftoverVolume

@@ -19,6 +19,7 @@ mod latency;
 mod listener;
 mod maintenance;
 mod metrics;
+mod mixed_versions;
 mod moves;
 mod names;
 mod page;

@@ -179,6 +179,7 @@ fn write_connections(writer: &mut MetricWriter<'_>, metrics: &LoopMetrics) -> fm
     writer.write_gauge("nbd_request_memory_bytes", "Memory held by unanswered requests and unsent replies.", metrics.request_memory_bytes)?;
     writer.write_gauge("peer_links", "Established peer connections.", metrics.link_count)?;
     writer.write_counter("peer_link_failures", "Peer connections that broke or were refused.", metrics.link_failure_count)?;
+    writer.write_counter("peer_unknown_frames", "Frames skipped because only a later release knows them.", metrics.unknown_frame_count)?;
     writer.write_counter("peer_dropped_messages", "Messages dropped because a queue was full or a dial failed.", metrics.dropped_message_count)?;
     writer.write_counter("mailbox_overflows", "Messages between threads dropped because the receiver's mailbox was full.", metrics.mailbox_overflow_count)?;
     writer.write_counter("oversized_messages", "Messages dropped because no queue can hold them. Each is a bug.", metrics.oversized_message_count)?;

@@ -479,6 +479,8 @@ fn check_no_majority(survey: &Survey, volume: &SurveyedVolume) -> Result<(), Str
         Err("a majority of its replicas answers, so it heals without losing data; replace a \
              replica with `qvol volume move`"
             .into())
+    } else if survey.may_have_incompatible_quorum(config) {
+        Err(format!("its other hosts may serve it; {}", crate::mixed_versions::UPGRADE_ACTION))
     } else if volume.report.state != VolumeState::Unavailable {
         Err("its replicas still hear from a controller, so its other hosts may only be cut off \
              from this node; check `qvol status` and retry"

@@ -294,6 +294,7 @@ pub enum ProblemKind {
     InvariantViolated,
     NameConflict,
     DuplicateNode,
+    IncompatibleVersion,
     NodeIsolated,
     HostUnreachable,
     PathFailing,

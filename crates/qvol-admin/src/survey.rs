@@ -165,6 +165,7 @@ impl Survey {
             .map(|member| self.describe_replica(config, member, controller, evidence))
             .collect();
         let (state, state_age) = match controller {
+            _ if self.may_have_incompatible_quorum(config) => (VolumeState::Unknown, None),
             Some(status) => self.qualify_state(status, &replicas),
             None => infer_state(config, &evidence.replicas),
         };

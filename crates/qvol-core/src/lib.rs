@@ -93,9 +93,9 @@ pub use selector::VolumeSelector;
 pub use settings::{ResyncLimits, Settings};
 pub use shard::{RecordError, Shard, ShardOptions, VersionList};
 pub use status::{
-    AttachmentStatus, CertificateExpiry, ClosedListener, Counters, HostStatus, MemberState,
-    MemberStatus, ReplicaCondition, ReplicaStatus, ResyncStatus, ShardState, VolumeState,
-    VolumeStatus,
+    AttachmentStatus, CertificateExpiry, ClosedListener, Counters, HostStatus, IncompatiblePeer,
+    MemberState, MemberStatus, ReplicaCondition, ReplicaStatus, ResyncStatus, ShardState,
+    VolumeState, VolumeStatus,
 };
 pub use storage::{
     DiskSpace, Priority, Progress, Query, QueryResult, REQUEST_COST, RecordKey, Storage,

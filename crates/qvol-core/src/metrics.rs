@@ -100,5 +100,6 @@ pub struct LoopMetrics {
     pub mailbox_overflow_count: u64,
     /// Messages that were dropped because no queue can hold them. Each is a bug.
     pub oversized_message_count: u64,
+    pub unknown_frame_count: u64,
     pub iteration_count: u64,
 }

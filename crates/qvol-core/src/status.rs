@@ -32,6 +32,7 @@ pub struct HostStatus {
     pub incidents: Vec<Incident>,
     /// The names under which this node hears from two live processes.
     pub duplicate_peers: Vec<String>,
+    pub incompatible_peers: Vec<IncompatiblePeer>,
     pub path_faults: Vec<crate::paths::PathFault>,
     pub closed_listeners: Vec<ClosedListener>,
     pub counters: Counters,
@@ -50,6 +51,17 @@ impl HostStatus {
     pub fn has_all_disks(&self) -> bool {
         self.shards.values().all(|state| *state == ShardState::Running)
     }
+}
+
+/// A running peer that shares no wire version with the node that reports it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct IncompatiblePeer {
+    /// The name in its certificate.
+    pub name: String,
+    /// Its certificate is a host's. `qvol attach` can use one too.
+    pub is_host: bool,
+    /// The newest that it speaks.
+    pub wire_version: u8,
 }
 
 /// A certificate of a host, or of one of its connected clients.

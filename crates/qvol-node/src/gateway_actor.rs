@@ -183,6 +183,7 @@ impl GatewayActor {
             self.next_housekeeping_time = now + HOUSEKEEPING_INTERVAL;
             self.clients.run_housekeeping(&mut self.gateway);
             self.gateway.set_duplicate_peers(router.list_duplicate_peers(instant));
+            self.gateway.set_incompatible_peers(router.list_incompatible_peers(instant));
             self.gateway.set_wall_clock(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
         }
         self.next_metrics_time = self.next_housekeeping_time.min(now + METRICS_INTERVAL);
@@ -206,6 +207,7 @@ impl GatewayActor {
             metrics.dropped_message_count += link_metrics.dropped_messages;
             metrics.mailbox_overflow_count += link_metrics.mailbox_overflows;
             metrics.oversized_message_count += link_metrics.oversized_messages;
+            metrics.unknown_frame_count += link_metrics.unknown_frames;
         }
         self.handle.0.publish_metrics(metrics);
     }

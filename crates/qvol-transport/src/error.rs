@@ -2,6 +2,8 @@ use std::{io, time::Duration};
 
 use qvol_core::{MAX_MESSAGE_BYTES, NodeId, Part};
 
+use crate::wire::WIRE_VERSIONS;
+
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -31,12 +33,14 @@ pub enum ConnectionError {
     WrongPeer(NodeId),
     #[error("the peer dialed {0:?}, which is not running here")]
     UnknownPart(Part),
-    #[error("the peer speaks wire version {peer_version}, but this process speaks {own_version}")]
-    Version { peer_version: u32, own_version: u32 },
+    #[error("the peer speaks wire version {peer_version}, but this process speaks {}", WIRE_VERSIONS.end())]
+    Version { peer_version: u8 },
     #[error("a frame of {0} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")]
     OversizedFrame(usize),
     #[error("malformed frame: {0}")]
     MalformedFrame(#[from] postcard::Error),
+    #[error("malformed frame: {0}")]
+    MalformedCbor(#[from] minicbor::decode::Error),
     #[error("{0}")]
     Protocol(&'static str),
 }

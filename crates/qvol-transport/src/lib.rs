@@ -1,12 +1,11 @@
 //! Certificates, TLS and the connections between nodes.
 //!
-//! From the bottom up: `handshake` and `record` are TLS 1.3, `frame` is the wire format, `stream`
+//! From the bottom up: `handshake` and `record` are TLS 1.3, `wire` is the format inside it, `stream`
 //! puts them on one socket, and [`Links`] keeps one thread's streams to all peers.
 
 pub mod credentials;
 pub mod durable_files;
 mod error;
-pub mod frame;
 mod handshake;
 mod keepalive;
 mod links;
@@ -19,6 +18,7 @@ mod socket;
 mod stream;
 mod tcp_info;
 mod tunnel;
+pub mod wire;
 
 pub use error::ConnectionError;
 pub use keepalive::set_silence_timeout;

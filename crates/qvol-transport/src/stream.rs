@@ -17,13 +17,13 @@ use socket2::SockRef;
 use crate::{
     credentials::Identity,
     error::ConnectionError,
-    frame::{Envelope, Frame, FrameDecoder, Hello, decode_payload, write_frame},
     handshake::{Handshake, PeerConfigs},
     path_monitor::{Activity, MAX_SAMPLE_BYTES},
-    record::{Record, RecordLayer, find_record},
+    record::{Record, RecordLayer, RecordWriter, find_record},
     send_window::SendWindow,
     socket::{configure_socket, connect_socket, write_available},
     tunnel::RELAY_MARKER,
+    wire::{Envelope, Frame, FrameDecoder, Hello, WIRE_VERSIONS},
 };
 
 /// One write system call takes messages until it has this many bytes, which fit the L2 cache.
@@ -38,6 +38,8 @@ pub enum Input {
     EchoRequest(Bytes),
     /// With the scheduling delay of the peer's thread.
     EchoReply(Duration),
+    /// A frame that only a later release knows.
+    UnknownFrame,
     /// The peer closes an idle connection.
     CloseNotify,
 }
@@ -213,11 +215,13 @@ impl Stream {
     }
 
     pub fn write_hello(&mut self, hello: &Hello) -> Result<(), ConnectionError> {
-        self.write_value(hello)
+        self.write_plaintext(|writer| hello.write(WIRE_VERSIONS, writer))
     }
 
     pub fn write_echo_request(&mut self, padding_bytes: usize) -> Result<(), ConnectionError> {
-        self.write_value(&Frame::EchoRequest(vec![0; padding_bytes].into()))
+        self.write_plaintext(|writer| {
+            Frame::EchoRequest(vec![0; padding_bytes].into()).write(writer)
+        })
     }
 
     pub fn write_echo_reply(
@@ -226,15 +230,20 @@ impl Stream {
         scheduling_delay: Duration,
     ) -> Result<(), ConnectionError> {
         if !self.has_unsent_echo {
-            self.write_value(&Frame::EchoReply { padding, scheduling_delay })?;
+            self.write_plaintext(|writer| {
+                Frame::EchoReply { padding, scheduling_delay }.write(writer)
+            })?;
             self.has_unsent_echo = self.is_blocked();
         }
         Ok(())
     }
 
-    fn write_value(&mut self, value: &impl serde::Serialize) -> Result<(), ConnectionError> {
+    fn write_plaintext(
+        &mut self,
+        write_frame: impl FnOnce(&mut RecordWriter<'_>) -> Result<(), ConnectionError>,
+    ) -> Result<(), ConnectionError> {
         let mut output = Vec::new();
-        self.get_session()?.records.write_data(&mut output, |writer| write_frame(value, writer))?;
+        self.get_session()?.records.write_data(&mut output, write_frame)?;
         Ok(self.write(&output)?)
     }
 
@@ -257,19 +266,19 @@ impl Stream {
         let Session { records, window, unanswered_ping_count, .. } = self.get_session()?;
         records.write_data(buffer, |writer| {
             if let ping_count @ 1.. = mem::take(unanswered_ping_count) {
-                write_frame(&Frame::Pong { ping_count }, writer)?;
+                Frame::Pong { ping_count }.write(writer)?;
             }
             while writer.get_output_bytes() < WRITE_BATCH_BYTES
                 && let Some(envelope) = pop_message(window.is_open())
             {
                 let start = writer.get_output_bytes();
-                write_frame(&Frame::Message(envelope), writer)?;
+                Frame::Message(envelope).write(writer)?;
                 if window.record_message((writer.get_output_bytes() - start) as u64, now) {
-                    write_frame(&Frame::Ping, writer)?;
+                    Frame::Ping.write(writer)?;
                 }
             }
             if window.try_probe(now) {
-                write_frame(&Frame::Ping, writer)?;
+                Frame::Ping.write(writer)?;
             }
             Ok(())
         })?;
@@ -341,7 +350,11 @@ impl Session {
                     inputs.push(Input::Hello(Hello::decode(payload)?));
                     return Ok(());
                 }
-                match decode_payload(payload)? {
+                let Some(frame) = Frame::decode(payload)? else {
+                    inputs.push(Input::UnknownFrame);
+                    return Ok(());
+                };
+                match frame {
                     Frame::Message(envelope) => inputs.push(Input::Message(envelope)),
                     Frame::EchoRequest(padding) if padding.len() > MAX_SAMPLE_BYTES => {
                         return Err(ConnectionError::Protocol("an echo request is too large"));

@@ -64,6 +64,7 @@ impl Fleet {
                 resync_limits: ResyncLimits::default(),
                 is_replacement_suspended: false,
                 duplicate_peers: Vec::new(),
+                incompatible_peers: Vec::new(),
                 path_faults: Vec::new(),
                 closed_listeners: Vec::new(),
                 incidents: Vec::new(),

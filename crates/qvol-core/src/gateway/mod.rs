@@ -123,6 +123,7 @@ pub struct Gateway {
     overlay: Overlay,
     timers: Timers,
     duplicate_peers: Vec<NodeId>,
+    incompatible_peers: Vec<crate::IncompatiblePeer>,
     closed_listeners: Vec<ClosedListener>,
     certificate_expiries: Vec<CertificateExpiry>,
     /// The seconds by which the wall clock has been set forward since the start.
@@ -163,6 +164,7 @@ impl Gateway {
             rivals: Rivals::default(),
             timers: Timers::default(),
             duplicate_peers: Vec::new(),
+            incompatible_peers: Vec::new(),
             closed_listeners: Vec::new(),
             certificate_expiries: Vec::new(),
             clock_step_seconds: 0,
@@ -380,6 +382,10 @@ impl Gateway {
     /// Only sets what the status reports.
     pub fn set_duplicate_peers(&mut self, peers: Vec<NodeId>) {
         self.duplicate_peers = peers;
+    }
+
+    pub fn set_incompatible_peers(&mut self, peers: Vec<crate::IncompatiblePeer>) {
+        self.incompatible_peers = peers;
     }
 
     /// Only sets what the status reports.

@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::{
-    frame::{Hello, Purpose},
     path_monitor::read_wait_start,
+    wire::{Hello, Purpose},
 };
 
 const ACCEPTS_PER_ITERATION: usize = 32;
@@ -295,7 +295,17 @@ impl Links {
 
     /// `error` is `None` if the connection is merely not needed.
     pub(super) fn close_connection(&mut self, index: usize, error: Option<ConnectionError>) {
-        let Some(connection) = self.connections.try_remove(index) else { return };
+        let Some(mut connection) = self.connections.try_remove(index) else { return };
+        if let (Some(ConnectionError::Version { peer_version }), Some(identity)) =
+            (&error, &connection.identity)
+        {
+            self.router.record_incompatible_peer(identity, *peer_version, self.now);
+            if !connection.is_dialed {
+                // So that the dialer can report the mismatch too.
+                let hello = self.router.build_hello(self.part, Part::Gateway, Channel::Control);
+                _ = connection.stream.write_hello(&hello);
+            }
+        }
         self.pending[usize::from(connection.is_dialed)].remove_if(|pending| *pending == index);
         match &connection.usage {
             Usage::Link => {}

@@ -10,6 +10,7 @@
 mod certificates;
 mod dial;
 mod duplicates;
+mod incompatible_peers;
 mod lifecycle;
 mod log;
 mod one_way;
@@ -56,13 +57,13 @@ use self::{
 use crate::{
     credentials::{Credentials, Identity, PeerCertificate},
     error::ConnectionError,
-    frame::Envelope,
     handshake::PeerConfigs,
     mailbox::Mailbox,
     path_monitor::PathMonitor,
     pending::{MAX_PENDING_COUNT, PendingConnections},
     stream::{Input, Stream},
     tunnel::Tunnels,
+    wire::Envelope,
 };
 
 /// A paused peer accepts TCP but never answers. Long, so that a host that is merely overloaded by
@@ -125,6 +126,7 @@ pub struct LinkMetrics {
     pub mailbox_overflows: u64,
     /// Those of `dropped_messages` that no queue can hold.
     pub oversized_messages: u64,
+    pub unknown_frames: u64,
     pub failed_connections: u64,
 }
 

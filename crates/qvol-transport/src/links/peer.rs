@@ -8,7 +8,7 @@ use qvol_core::{
 };
 
 use super::{dial::Backoff, retransmissions::is_repeated_until_answered};
-use crate::frame::Envelope;
+use crate::wire::Envelope;
 
 /// A volume may queue no more than it leaves free, so that a light one always finds room.
 pub const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;

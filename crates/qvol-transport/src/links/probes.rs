@@ -6,7 +6,7 @@ use bytes::Bytes;
 use qvol_core::paths::{PROBE_TIMEOUT, Probe, ProbeProgress, STALL_TIMEOUT};
 
 use super::*;
-use crate::{frame::Purpose, path_monitor::MAX_SAMPLE_BYTES};
+use crate::{path_monitor::MAX_SAMPLE_BYTES, wire::Purpose};
 
 const SAMPLE_COUNT: usize = 8;
 /// The first echo of each group is the sample, and the others are empty. TCP soon repairs a loss

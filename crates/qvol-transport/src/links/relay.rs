@@ -4,7 +4,7 @@
 //! both drop that session, and the dialer starts another with the target, on the same socket.
 
 use super::*;
-use crate::frame::{Hello, Purpose};
+use crate::wire::{Hello, Purpose};
 
 impl Connection {
     /// For a connection to `peer` that was dialed at the first hop of `route`.

@@ -11,7 +11,7 @@ use std::{
 
 use qvol_core::{ControllerMessage, Message, ReplicaRequest};
 
-use crate::frame::Envelope;
+use crate::wire::Envelope;
 
 /// A request is repeated only after this many scheduling delays, or after [`MAX_INTERVAL`].
 const DELAY_FACTOR: u32 = 32;

@@ -13,17 +13,20 @@ use std::{
 
 use qvol_core::{Channel, Incarnation, NodeId, Part, paths::PeerRoute};
 
+use super::incompatible_peers::IncompatiblePeers;
 use super::{
     duplicates::{Admission, PeerProcesses},
     resolver::Resolver,
     routing::Mail,
 };
+use crate::credentials::Identity;
 use crate::{
     credentials::{Credentials, Role},
     error::ConnectionError,
-    frame::{Hello, Purpose, WIRE_VERSION},
     mailbox::Mailbox,
+    wire::{Hello, Purpose},
 };
+use qvol_core::IncompatiblePeer;
 
 /// A refused process redials every second, and joins no link until this long after the last refusal.
 /// A host that has just restarted would admit it. Peers need about 5 s to close their connections to a
@@ -54,6 +57,7 @@ struct State {
     processes: PeerProcesses,
     /// When a host last refused this process as a duplicate.
     refused_at: Option<Instant>,
+    incompatible_peers: IncompatiblePeers,
 }
 
 impl Router {
@@ -95,6 +99,15 @@ impl Router {
         self.lock_state().processes.list_recent_duplicates(now)
     }
 
+    /// Returns the peers that have lately offered no wire version of this process.
+    pub fn list_incompatible_peers(&self, now: Instant) -> Vec<IncompatiblePeer> {
+        self.lock_state().incompatible_peers.list_recent(now)
+    }
+
+    pub(super) fn record_incompatible_peer(&self, identity: &Identity, version: u8, now: Instant) {
+        self.lock_state().incompatible_peers.record(identity, version, now);
+    }
+
     /// Whether a host has ever refused this process, in favor of a newer one with its id.
     pub fn was_refused_as_duplicate(&self) -> bool {
         self.lock_state().refused_at.is_some()
@@ -115,7 +128,6 @@ impl Router {
             trusted_authorities = self.credentials.list_trusted_authority_names();
         }
         Hello {
-            version: WIRE_VERSION,
             from,
             to,
             channel,

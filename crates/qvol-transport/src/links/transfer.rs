@@ -73,6 +73,7 @@ impl Links {
                 Input::Message(envelope) => self.handle_envelope(index, envelope)?,
                 Input::EchoRequest(padding) => self.answer_echo(index, padding)?,
                 Input::EchoReply(peer_delay) => self.handle_echo_reply(index, peer_delay)?,
+                Input::UnknownFrame => self.metrics.unknown_frames += 1,
                 Input::CloseNotify => self.close_connection(index, None),
             }
             if !self.connections.contains(index) {

@@ -9,16 +9,14 @@ use std::{
 use rustls::{ClientConnection, StreamOwned};
 
 use super::*;
-use crate::frame::{
-    Frame, FrameDecoder, Hello, Purpose, WIRE_VERSION, decode_payload, write_frame,
-};
+use crate::wire::{Frame, FrameDecoder, Hello, Purpose, WIRE_VERSIONS};
 
 type Client = StreamOwned<ClientConnection, TcpStream>;
 
-fn encode_frame(value: &impl serde::Serialize) -> Vec<u8> {
-    let mut frame = Vec::new();
-    write_frame(value, &mut frame).unwrap();
-    frame
+fn encode_frame(frame: &Frame) -> Vec<u8> {
+    let mut output = Vec::new();
+    frame.write(&mut output).unwrap();
+    output
 }
 
 fn encode_message(message: Message) -> Vec<u8> {
@@ -30,26 +28,16 @@ fn encode_message(message: Message) -> Vec<u8> {
     }))
 }
 
-fn encode_hello(version: u32, instance: Option<&str>) -> Vec<u8> {
-    encode_frame(&build_hello(version, instance))
+fn encode_hello(hello: Hello) -> Vec<u8> {
+    let mut output = Vec::new();
+    hello.write(WIRE_VERSIONS, &mut output).unwrap();
+    output
 }
 
-fn build_hello(version: u32, instance: Option<&str>) -> Hello {
-    let instance = instance.map(str::to_owned);
-    Hello {
-        version,
-        from: Part::Gateway,
-        to: Part::Gateway,
-        channel: Channel::Data,
-        incarnation: Incarnation(1),
-        birth_time: Duration::ZERO,
-        start_time: Duration::ZERO,
-        instance,
-        trusted_authorities: Vec::new(),
-        is_refusal: false,
-        purpose: Purpose::Link,
-        route: PeerRoute::default(),
-    }
+fn encode_later_hello() -> Vec<u8> {
+    let (mut output, version) = (Vec::new(), WIRE_VERSIONS.end() + 1);
+    Hello::for_test(None).write(version..=version, &mut output).unwrap();
+    output
 }
 
 fn connect_client(credentials: &Credentials, host: &TestNode) -> Client {
@@ -86,7 +74,7 @@ fn bad_frames_and_identities_close_only_their_connection() {
     deliver(&mut bystander, &mut host, 1);
 
     let (host_hello, frontend_hello) =
-        (encode_hello(WIRE_VERSION, None), encode_hello(WIRE_VERSION, Some("x")));
+        (encode_hello(Hello::for_test(None)), encode_hello(Hello::for_test(Some("x"))));
     let message = encode_message(build_control_message(1));
     let host_only = encode_message(Message::Catalog(CatalogCopy::default()));
     let from_shard = Envelope {
@@ -96,27 +84,23 @@ fn bad_frames_and_identities_close_only_their_connection() {
         message: build_control_message(1),
     };
     let to_shard = Envelope { from: Part::Gateway, to: Part::Shard(Slot(0)), ..from_shard.clone() };
-    let shard_hello = Hello { from: Part::Shard(Slot(0)), ..build_hello(WIRE_VERSION, Some("x")) };
+    let shard_hello = Hello { from: Part::Shard(Slot(0)), ..Hello::for_test(Some("x")) };
     let oversized = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes().to_vec();
+    let length = (message.len() - size_of::<u32>() + 1) as u32;
+    let with_trailing_byte = [&length.to_le_bytes(), &message[size_of::<u32>()..], &[0]].concat();
     let cases = [
-        (Role::Host, [encode_hello(WIRE_VERSION + 1, None), vec![]]),
+        (Role::Host, [encode_later_hello(), vec![]]),
         (Role::Host, [message.clone(), vec![]]),
         (Role::Host, [host_hello.clone(), oversized]),
         (Role::Host, [host_hello.clone(), encode_frame(&Frame::Pong { ping_count: 1 })]),
         (Role::Host, [host_hello.clone(), vec![1, 0, 0, 0, 127]]),
         (Role::Host, [host_hello.clone(), vec![0, 0, 0, 0]]),
-        (
-            Role::Host,
-            [
-                host_hello.clone(),
-                encode_frame(&(0u8, Part::Gateway, Part::Gateway, build_control_message(1), 0u8)),
-            ],
-        ),
+        (Role::Host, [host_hello.clone(), with_trailing_byte]),
         (Role::Host, [frontend_hello.clone(), host_only.clone()]),
         (Role::Frontend, [frontend_hello.clone(), host_only]),
         (Role::Frontend, [frontend_hello.clone(), encode_frame(&Frame::Message(from_shard))]),
         (Role::Frontend, [frontend_hello.clone(), encode_frame(&Frame::Message(to_shard))]),
-        (Role::Frontend, [encode_frame(&shard_hello), vec![]]),
+        (Role::Frontend, [encode_hello(shard_hello), vec![]]),
         (Role::Frontend, [host_hello.clone(), vec![]]),
         (Role::Admin, [frontend_hello.clone(), vec![]]),
     ];
@@ -129,6 +113,42 @@ fn bad_frames_and_identities_close_only_their_connection() {
 
     deliver(&mut bystander, &mut host, 2);
     assert!(!bystander.has_link_down(host.id));
+}
+
+#[test]
+fn unknown_frame_is_counted_and_skipped() {
+    let cluster = Cluster::new();
+    let mut host = cluster.start_host("host");
+    let mut client = connect_client(&cluster.issue(Role::Host, "client"), &host);
+    let unknown_frame = vec![3, 0, 0, 0, 255, 255, 1];
+    let message = encode_message(build_control_message(1));
+    let frames = [encode_hello(Hello::for_test(None)), unknown_frame, message].concat();
+    let writer = thread::spawn(move || client.write_all(&frames).map(|()| client));
+    run_until([&mut host], |[host]| !host.list_messages().is_empty());
+    assert_eq!(host.links.get_metrics().unknown_frames, 1);
+    assert_eq!(host.links.get_metrics().failed_connections, 0);
+    writer.join().unwrap().unwrap();
+}
+
+#[test]
+fn both_ends_learn_of_a_version_mismatch() {
+    let cluster = Cluster::new();
+    let mut host = cluster.start_host("host");
+    let mut client = connect_client(&cluster.issue(Role::Host, "client"), &host);
+    let dialer = thread::spawn(move || {
+        let mut answer = [0; size_of::<u32>() + 1];
+        client.write_all(&encode_later_hello()).unwrap();
+        client.read_exact(&mut answer).unwrap();
+        answer[size_of::<u32>()]
+    });
+    run_until([&mut host], |_| dialer.is_finished());
+    assert_eq!(dialer.join().unwrap(), *WIRE_VERSIONS.end());
+    let peers = host.links.get_router().list_incompatible_peers(Instant::now());
+    let wire_version = WIRE_VERSIONS.end() + 1;
+    assert_eq!(
+        peers,
+        [qvol_core::IncompatiblePeer { name: "client".into(), is_host: true, wire_version }]
+    );
 }
 
 #[test]
@@ -162,7 +182,7 @@ fn stock_rustls_follows_records_key_updates_and_close() {
     let frames = Vec::from_iter(messages.iter().cloned().flat_map(encode_message));
     let (message_sender, received) = mpsc::channel();
     let client = thread::spawn(move || {
-        client.write_all(&encode_hello(WIRE_VERSION, None)).unwrap();
+        client.write_all(&encode_hello(Hello::for_test(None))).unwrap();
         // This asks the host to update its key too.
         client.conn.refresh_traffic_keys().unwrap();
         client.write_all(&frames).unwrap();
@@ -172,7 +192,7 @@ fn stock_rustls_follows_records_key_updates_and_close() {
         while let length @ 1.. = client.read(&mut buffer).unwrap() {
             let handle_payload = |payload: &[u8]| {
                 if mem::replace(&mut has_hello, true) {
-                    match decode_payload(payload)? {
+                    match Frame::decode(payload)?.unwrap() {
                         Frame::Message(envelope) => {
                             message_count += 1;
                             message_sender.send(envelope.message).unwrap();
@@ -211,7 +231,7 @@ fn stock_rustls_follows_records_key_updates_and_close() {
 }
 
 fn encode_relay_request(target: NodeId) -> Vec<u8> {
-    encode_frame(&Hello { purpose: Purpose::Relay(target), ..build_hello(WIRE_VERSION, None) })
+    encode_hello(Hello { purpose: Purpose::Relay(target), ..Hello::for_test(None) })
 }
 
 #[test]
@@ -253,7 +273,7 @@ fn relayed_stream_reaches_its_target_but_no_second_relay() {
     };
     assert!(!open_tunnel(encode_relay_request(third.id), &mut second));
     assert!(!third.run_iteration() || third.get_connection_count() == 0);
-    let frames = [encode_hello(WIRE_VERSION, None), encode_message(build_control_message(1))];
+    let frames = [encode_hello(Hello::for_test(None)), encode_message(build_control_message(1))];
     assert!(open_tunnel(frames.concat(), &mut second));
     assert!(second.has_message(NodeId::from_name("client"), 1));
 }

@@ -1,5 +1,5 @@
 use super::*;
-use crate::frame::Frame;
+use crate::wire::Frame;
 
 #[test]
 fn simultaneous_dials_keep_each_senders_order_and_content() {
@@ -66,14 +66,12 @@ fn messages_of_one_iteration_share_one_record() {
     a.learn_address(&b);
     (0..100).for_each(|number| a.links.send(b.id, build_control_message(number)));
     run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 99));
-    let envelope = Envelope {
-        from: Part::Gateway,
-        to: Part::Gateway,
-        message: build_control_message(0),
-        weight: Default::default(),
-    };
-    let frame_bytes = 4 + postcard::to_stdvec(&Frame::Message(envelope)).unwrap().len() as u64;
-    assert_eq!(a.links.get_metrics().sent_bytes, 100 * frame_bytes + 22);
+    let mut frames = Vec::new();
+    for message in (0..100).map(build_control_message) {
+        let (from, to, weight) = (Part::Gateway, Part::Gateway, Default::default());
+        Frame::Message(Envelope { from, to, message, weight }).write(&mut frames).unwrap();
+    }
+    assert_eq!(a.links.get_metrics().sent_bytes, frames.len() as u64 + 22);
 }
 
 #[test]

@@ -1,0 +1,52 @@
+//! Hosts that share no wire version with this one. They answer no survey, but may serve their volumes.
+
+use std::collections::BTreeSet;
+
+use qvol_core::{IncompatiblePeer, VolumeConfig};
+
+use crate::{Problem, ProblemKind, survey::Survey};
+
+pub(crate) const UPGRADE_ACTION: &str =
+    "run one release on all nodes and frontends, as the changelog's upgrade steps say";
+
+impl Survey {
+    fn list_incompatible_peers(&self) -> impl Iterator<Item = &IncompatiblePeer> {
+        self.answers.values().flat_map(|status| &status.incompatible_peers)
+    }
+
+    /// A host that answers has been upgraded since, or only its `qvol attach` has not.
+    fn is_silent_host(&self, peer: &IncompatiblePeer) -> bool {
+        peer.is_host && self.answers.values().all(|status| status.host.name != peer.name)
+    }
+
+    /// Whether a quorum of `config` is silent, in a cluster in which silence may mean another release.
+    /// That holds for every silent host, because one of an earlier release is known only if it dials.
+    pub(crate) fn may_have_incompatible_quorum(&self, config: &VolumeConfig) -> bool {
+        !config.has_quorum(|member| self.answers.contains_key(&member.node))
+            && self.list_incompatible_peers().any(|peer| self.is_silent_host(peer))
+    }
+}
+
+/// Reports each such peer, in place of the report that its host is unreachable.
+pub(crate) fn diagnose_versions(survey: &Survey, problems: &mut Vec<Problem>) {
+    for peer in BTreeSet::from_iter(survey.list_incompatible_peers()) {
+        let IncompatiblePeer { name, wire_version, .. } = peer;
+        let is_silent_host = survey.is_silent_host(peer);
+        let subject = format!("{} {name}", if peer.is_host { "host" } else { "frontend" });
+        problems.retain(|it| it.kind != ProblemKind::HostUnreachable || it.subject != subject);
+        let cause = match is_silent_host {
+            true => format!(
+                "it speaks wire version {wire_version}, so its volumes' state is unknown here"
+            ),
+            false => format!(
+                "a process with its certificate spoke wire version {wire_version} within the last 30 s"
+            ),
+        };
+        let mut problem =
+            Problem::new(ProblemKind::IncompatibleVersion, subject, cause, UPGRADE_ACTION.into());
+        if !is_silent_host {
+            problem.severity = crate::Severity::Warning;
+        }
+        problems.push(problem);
+    }
+}

@@ -1,0 +1,40 @@
+# Wire 5: a format that can grow
+
+**Problem.** Wire 4 was positional postcard. Any added field, and any variant that was not last, needed a new version, and a new version
+needed all 600 hosts to restart together. An unknown variant closed the connection. In a mixed cluster, status took the other release's
+hosts for dead, and advised `recover`.
+
+## Encodings
+
+One encode and one decode, best of 20 runs of 5,000, optimized, on a busy 32-core EPYC VM.
+
+| | 4 KiB append | Replica's report |
+|---|---|---|
+| Wire 4 | 4,173 B, 546 ns | 56 B, 250 ns |
+| CBOR with field names | 4,463 B, 3,065 ns | 463 B, 2,178 ns |
+| **A kind, and postcard that grows at its end** | 4,176 B, 583 ns | 59 B, 219 ns |
+| Only the two copies of the payload, the bound for fixed `zerocopy` headers | 179 ns | |
+
+CBOR costs 2 to 2.5 µs more for each message, and a saturated write has about four, so it is kept off the I/O path. It serves everything else, because the
+derives that exist for the stored JSON then serve the wire too.
+
+The plan for the I/O path was a fixed `zerocopy` header for each message. That needs a second set of types and two conversions for each of 12 messages, and
+can save at most 0.4 µs for each, against 91 µs for a saturated write. The property that mattered was "grows only at its end". Postcard gives that too, if
+the reader ignores trailing bytes and reads missing ones as zeroes: zero is `false`, `None`, an empty list and the first variant. So one table in `compact.rs` lists each
+kind's fields, and a field that is added to a message fails to compile until it is in the table. No header length is needed.
+
+Two traps of zero extension: a list's length could claim 2^32 zero elements, so at most 64 bytes are made up; and a truncated payload must not become zeroes, so
+byte strings are never extended.
+
+## Mixed versions
+
+A node of 0.2.0 closes without a word when it reads another version, so a dialer cannot tell it from a crash. Treating "closed after TLS, before the hello"
+as another release would be a guess. But the old node dials too, with its certificate and its version in the first byte. So each node reports the peers
+that it has met in the last 30 s, and a survey merges those. Because an old host is known only if it dials, every silent host may be one while any is
+reported. From version 5 on, the acceptor answers a mismatch with its own hello.
+
+A mismatch could be remembered until the peer's next good hello, with no timer. Then an old host that is switched off for good would block `recover` until every node had restarted.
+
+## Not yet frozen
+
+The batched messages, and the fields of snapshots, disks and tenants, come first. Golden bytes and feature levels come with the freeze.

@@ -202,8 +202,13 @@ def restore_snapshot(nemesis: Nemesis, volume: str) -> None:
     """A disk returns to a snapshot of the same start, beside a member that never saw a later state."""
     failed_node, stale, _ = choose_crashing_member(nemesis, volume)
     directory = nemesis.cluster.get_data_directory(failed_node)
+    # Without a write after the snapshot, the restore equals a crash, and the replica may vote.
+    if nemesis.frontends[nemesis.writers[volume]] == stale:
+        nemesis.replace_writer(volume, failed_node)
     make_member_stale(nemesis, stale)
     snapshot = take_snapshot(nemesis, failed_node)
+    if not nemesis.wait_for_reply(nemesis.writers[volume]):
+        nemesis.report_violation(f"no write to {volume} followed the snapshot")
     nemesis.wait_for_progress()
     time.sleep(SNAPSHOT_AGE_SECONDS)
     nemesis.inject_fault([failed_node], "kill")

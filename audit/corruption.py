@@ -1,10 +1,10 @@
-"""Damages a node's WAL and block files, and finds the damage that remains."""
+"""Damages a node's WAL and data files, and finds the damage that remains."""
 
 import random
-from contextlib import suppress
 from pathlib import Path
 
-from files import BLOCK_BYTES, list_live_blocks, select_block_files
+from files import list_live_blocks
+from mapped_files import BLOCK_BYTES, MAPPED_DIRECTORY, read_blocks, read_roots
 from sectors import SECTOR_BYTES
 
 MARKER = b"corrupted by the audit"
@@ -12,44 +12,41 @@ CORRUPT_FRACTION = 0.02
 MIN_BLOCK_COUNT = 1000
 
 
-def has_enough_blocks(files: list[Path]) -> bool:
+def has_enough_blocks(data_directory: Path) -> bool:
     """A new volume's blocks are only in the WAL."""
-    with suppress(FileNotFoundError):
-        counts = (len(list_live_blocks(path)) for path in select_block_files(files))
-        return sum(counts) >= MIN_BLOCK_COUNT
-    return False
+    counts = (root.data_block_count for root in read_roots(data_directory))
+    return sum(counts) >= MIN_BLOCK_COUNT
 
 
-def corrupt_blocks(files: list[Path], generator: random.Random) -> int:
+def overwrite_bytes(path: Path, offset: int, data: bytes) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(data)
+
+
+def corrupt_blocks(data_directory: Path, generator: random.Random) -> int:
     """Returns the number of corrupted blocks. The node must be stopped."""
     count = 0
-    for path in select_block_files(files):
-        data = path.read_bytes()
-        with path.open("r+b") as file:
-            # A crash can leave data that no block refers to, and no scrub reads.
-            for offset in (block * BLOCK_BYTES for block in list_live_blocks(path)):
-                is_selected = generator.random() < CORRUPT_FRACTION
-                if is_selected and any(data[offset : offset + BLOCK_BYTES]):
-                    file.seek(offset + generator.randrange(BLOCK_BYTES - len(MARKER)))
-                    file.write(MARKER)
-                    count += 1
+    for path, offset in list_live_blocks(data_directory):
+        if generator.random() < CORRUPT_FRACTION and any(read_blocks(path, offset)):
+            position = generator.randrange(BLOCK_BYTES - len(MARKER))
+            overwrite_bytes(path, offset + position, MARKER)
+            count += 1
     if count == 0:
-        raise RuntimeError(f"no data block to corrupt in {files}")
+        raise RuntimeError(f"no data block to corrupt in {data_directory}")
     return count
 
 
-def count_corrupt_blocks(files: list[Path]) -> int:
-    """Counts live blocks only: a node may defer the punch of one that was discarded or moved."""
-    count = 0
-    for path in select_block_files(files):
-        # The node deletes the files of a replica that has moved.
-        with suppress(FileNotFoundError):
-            data = path.read_bytes()
-            count += sum(
-                MARKER in data[block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES]
-                for block in list_live_blocks(path)
-            )
-    return count
+def count_corrupt_blocks(data_directory: Path) -> int:
+    """Counts live blocks only: free space keeps its content, and no scrub reads it."""
+    return sum(MARKER in read_blocks(*it) for it in list_live_blocks(data_directory))
+
+
+def restore_blocks(data_directory: Path, snapshot: Path) -> None:
+    """Gives each live block the content of its address in `snapshot`. The node must be stopped."""
+    for path, offset in list_live_blocks(data_directory):
+        old_block = read_blocks(snapshot / path.relative_to(data_directory), offset)
+        overwrite_bytes(path, offset, old_block.ljust(BLOCK_BYTES, b"\0"))
 
 
 def corrupt_wal(path: Path, payload: bytes, generator: random.Random) -> str | None:
@@ -70,15 +67,13 @@ def corrupt_wal(path: Path, payload: bytes, generator: random.Random) -> str | N
         "a zeroed first page": (header, bytes(BLOCK_BYTES)),
     }
     name = generator.choice(list(defects))
-    with path.open("r+b") as file:
-        file.seek(defects[name][0])
-        file.write(defects[name][1])
+    overwrite_bytes(path, *defects[name])
     return name
 
 
 def tear_checkpoint(directory: Path, generator: random.Random) -> None:
     """Leaves one of two equal checkpoints as a stop after its metadata does. The node must be stopped."""
-    paths = [directory / f"checkpoint-{copy}" for copy in range(2)]
+    paths = [directory / MAPPED_DIRECTORY / f"checkpoint-{copy}" for copy in range(2)]
     frame = paths[0].read_bytes()
     if frame == paths[1].read_bytes():
         metadata_bytes = int.from_bytes(frame[12:16], "little")

@@ -14,10 +14,12 @@ from corruption import (
     corrupt_wal,
     count_corrupt_blocks,
     has_enough_blocks,
+    restore_blocks,
     tear_checkpoint,
 )
-from files import BLOCK_BYTES, SIDE_KINDS, copy_files
+from files import copy_files
 from loop_disk import mount_loop_disk
+from mapped_files import BLOCK_BYTES, MAPPED_DIRECTORY
 from nemesis import PROGRESS_TIMEOUT_SECONDS, Nemesis
 from sectors import SECTORS_PER_BLOCK, encode_sectors
 
@@ -26,7 +28,8 @@ SNAPSHOT_AGE_SECONDS = 2.5
 # Longer than `failure_timeout`.
 HANG_SECONDS = 1.5
 CONTROLLER_WAIT_SECONDS = 2
-RESTORED_SUFFIXES = [[".table"], [*SIDE_KINDS], [".table", *SIDE_KINDS]]
+# With no file, only the blocks of data are restored, and the maps stay.
+RESTORED_FILES = [["data-0"], ["space"], ["data-0", "space"], []]
 
 
 def replace_disk(
@@ -78,9 +81,10 @@ def roll_back_replica(nemesis: Nemesis, volume: str) -> None:
         shutil.rmtree(copy_directory)
 
 
-def wait_for_block_files(nemesis: Nemesis, node: str) -> None:
+def wait_for_stored_blocks(nemesis: Nemesis, node: str) -> None:
     nemesis.wait_until(
-        lambda: has_enough_blocks(nemesis.cluster.list_files(node)), "block files"
+        lambda: has_enough_blocks(nemesis.cluster.get_data_directory(node)),
+        "stored blocks",
     )
 
 
@@ -88,9 +92,9 @@ def corrupt_replica(nemesis: Nemesis, volume: str) -> None:
     """Reads from a majority that includes corrupt blocks, which a scrub must then repair."""
     cluster, failed_node = nemesis.cluster, nemesis.choose_killable_member(volume)
     other = next(n for n in nemesis.list_members(volume) if n != failed_node)
-    wait_for_block_files(nemesis, failed_node)
+    wait_for_stored_blocks(nemesis, failed_node)
     nemesis.inject_fault([failed_node], "stop")
-    count = corrupt_blocks(cluster.list_files(failed_node), nemesis.generator)
+    count = corrupt_blocks(cluster.get_data_directory(failed_node), nemesis.generator)
     nemesis.log_note(f"  corrupt {count} blocks on {failed_node}")
     nemesis.end_fault([failed_node])
     nemesis.inject_fault([other])
@@ -101,7 +105,7 @@ def corrupt_replica(nemesis: Nemesis, volume: str) -> None:
             partial(cluster.try_command, "volume", "scrub", name), f"a scrub of {name}"
         )
     nemesis.wait_until(
-        lambda: count_corrupt_blocks(cluster.list_files(failed_node)) == 0,
+        lambda: count_corrupt_blocks(cluster.get_data_directory(failed_node)) == 0,
         f"the repair of {failed_node}",
     )
 
@@ -165,7 +169,9 @@ def corrupt_last_batch(nemesis: Nemesis, volume: str) -> None:
     nemesis.inject_fault([failed_node], "kill")
     payload = encode_sectors(write_id, writer.volume.salt, sectors)[:16]
     defect = corrupt_wal(
-        cluster.get_data_directory(failed_node) / "wal", payload, nemesis.generator
+        cluster.get_data_directory(failed_node) / MAPPED_DIRECTORY / "wal",
+        payload,
+        nemesis.generator,
     )
     nemesis.log_note(f"  damage to the batch of write {write_id}: {defect}")
     if defect is None and nemesis.are_members_unchanged():
@@ -216,9 +222,8 @@ def restore_snapshot(nemesis: Nemesis, volume: str) -> None:
     nemesis.log_note(
         f"  restore the snapshot {'in place' if is_in_place else 'as a copy'}"
     )
-    for path in directory.iterdir():
-        if not (is_in_place and (snapshot / path.name).exists()):
-            path.unlink()
+    if not is_in_place:
+        shutil.rmtree(directory)
     copy_files(snapshot, directory)
     shutil.rmtree(snapshot)
     restart_without_witnesses(nemesis, volume, [failed_node, stale], is_in_doubt=True)
@@ -226,7 +231,7 @@ def restore_snapshot(nemesis: Nemesis, volume: str) -> None:
 
 def wait_for_write_back(nemesis: Nemesis, node: str) -> None:
     """Waits for two checkpoints, since the write-back of the first may be over already."""
-    path = nemesis.cluster.get_data_directory(node) / "checkpoint-0"
+    path = nemesis.cluster.get_data_directory(node) / MAPPED_DIRECTORY / "checkpoint-0"
     headers: set[bytes] = set()
 
     def has_changed_twice() -> bool:
@@ -247,30 +252,23 @@ def crash_after_write_back(nemesis: Nemesis, volume: str, failed_node: str) -> s
     return stale
 
 
-def choose_replica_files(nemesis: Nemesis, node: str) -> list[Path]:
-    """Returns the tables of all replicas on `node`, their blocks, or both."""
-    suffixes = nemesis.generator.choice(RESTORED_SUFFIXES)
-    nemesis.log_note(f"  change the files with the suffixes {suffixes}")
-    return [p for p in nemesis.cluster.list_files(node) if p.suffix in suffixes]
-
-
 def restore_replica_files(nemesis: Nemesis, volume: str) -> None:
     """Some files return to an older state, beside a current WAL."""
     failed_node = choose_crashing_member(nemesis, volume)[0]
-    wait_for_block_files(nemesis, failed_node)
+    wait_for_stored_blocks(nemesis, failed_node)
     snapshot = take_snapshot(nemesis, failed_node)
     stale = crash_after_write_back(nemesis, volume, failed_node)
-    paths = choose_replica_files(nemesis, failed_node)
-    for path in paths:
-        if (snapshot / path.name).exists():
-            copy_files(snapshot / path.name, path)
-        else:
-            path.unlink()
+    directory = nemesis.cluster.get_data_directory(failed_node)
+    names = nemesis.generator.choice(RESTORED_FILES)
+    nemesis.log_note(f"  restore {names or 'the blocks of data'}")
+    for path in (Path(MAPPED_DIRECTORY, name) for name in names):
+        copy_files(snapshot / path, directory / path)
+    if not names:
+        restore_blocks(directory, snapshot)
     shutil.rmtree(snapshot)
-    # Old blocks under a current table are corrupt blocks, which cause no doubt.
-    has_old_tables = any(path.suffix == ".table" for path in paths)
-    restart_without_witnesses(nemesis, volume, [failed_node, stale], has_old_tables)
-    if not has_old_tables:
+    # Old blocks under a current map are corrupt blocks, which cause no doubt. Nor does old free space.
+    restart_without_witnesses(nemesis, volume, [failed_node, stale], "data-0" in names)
+    if not names:
         # One that nobody has read would add to the next scenario's damage.
         nemesis.restore_cluster()
         nemesis.inject_fault([failed_node], "kill")
@@ -281,7 +279,10 @@ def truncate_replica_files(nemesis: Nemesis, volume: str) -> None:
     failed_node = choose_crashing_member(nemesis, volume)[0]
     stale = crash_after_write_back(nemesis, volume, failed_node)
     length = nemesis.generator.choice([0, BLOCK_BYTES, 8 * BLOCK_BYTES])
-    for path in choose_replica_files(nemesis, failed_node):
+    directory = nemesis.cluster.get_data_directory(failed_node) / MAPPED_DIRECTORY
+    names = nemesis.generator.choice([it for it in RESTORED_FILES if "data-0" in it])
+    nemesis.log_note(f"  truncate {names} to {length} bytes")
+    for path in (directory / name for name in names):
         os.truncate(path, min(length, path.stat().st_size))
     restart_without_witnesses(nemesis, volume, [failed_node, stale], is_in_doubt=True)
 

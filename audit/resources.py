@@ -10,6 +10,7 @@ from pathlib import Path
 from cluster import NODES, CommandError
 from files import measure_files
 from leaks import Sample
+from mapped_files import read_roots
 from nemesis import Nemesis
 
 INTERVAL_SECONDS = 10
@@ -34,7 +35,10 @@ def list_open_paths(pid: int) -> list[Path]:
 
 def measure_process(nemesis: Nemesis, name: str, pid: int) -> Sample:
     resident_pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-    files = nemesis.cluster.list_files(name) if name in NODES else []
+    files, roots = [], []
+    if name in NODES:
+        files = nemesis.cluster.list_files(name)
+        roots = read_roots(nemesis.cluster.get_data_directory(name))
     thread_names = list_thread_names(pid)
     worker_count = thread_names.count("qvol-disk")
     return {
@@ -45,7 +49,10 @@ def measure_process(nemesis: Nemesis, name: str, pid: int) -> Sample:
         "thread_count": len(thread_names) - worker_count,
         "worker_count": worker_count,
         **measure_files(
-            files, list_open_paths(pid), nemesis.count_assigned_replicas(name)
+            files,
+            list_open_paths(pid),
+            [root.data_block_count for root in roots],
+            nemesis.count_assigned_replicas(name),
         ),
     }
 

@@ -34,7 +34,6 @@ from scenarios import (
     NETWORK_SCENARIOS,
     OPERATOR_SCENARIOS,
     PROCESS_SCENARIOS,
-    SPARSE_LAYOUT_SCENARIOS,
     Scenario,
 )
 
@@ -112,9 +111,6 @@ def list_scenarios(arguments: argparse.Namespace) -> list[Scenario]:
             scenarios += LOOP_DISK_SCENARIOS
         else:
             print("no hung disk in this run: it needs root and loop devices")
-    if any(s.startswith("storage_layout=") and "mapped" in s for s in arguments.set):
-        print("left out:", *(s.__name__ for s in SPARSE_LAYOUT_SCENARIOS))
-        scenarios = [s for s in scenarios if s not in SPARSE_LAYOUT_SCENARIOS]
     scenarios = [s for s in scenarios if arguments.scenario in (None, s.__name__)]
     if not scenarios:
         sys.exit(f"scenario {arguments.scenario} does not exist or cannot run here")

@@ -67,9 +67,3 @@ OPERATOR_SCENARIOS: list[Scenario] = [
 ]
 # These also need loop devices.
 LOOP_DISK_SCENARIOS: list[Scenario] = [disk_scenarios.hang_guest_disk]
-# These parse the tables and block files, which the mapped layout does not have.
-SPARSE_LAYOUT_SCENARIOS: list[Scenario] = [
-    disk_scenarios.corrupt_replica,
-    disk_scenarios.restore_replica_files,
-    disk_scenarios.truncate_replica_files,
-]

@@ -4,7 +4,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from files import BLOCK_BYTES, measure_files
+from files import measure_files
 from leaks import (
     GROWTH_LIMITS,
     IDLE_LIMITS,
@@ -12,6 +12,7 @@ from leaks import (
     list_idle_violations,
     list_sampling_violations,
 )
+from mapped_files import BLOCK_BYTES
 
 
 def check_series(key, values):
@@ -53,25 +54,26 @@ class DataDirectoryTest(unittest.TestCase):
 
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.leaked_paths = []
-        self.add_replica("first")
+        self.leaked_paths, self.live_block_counts = [], []
+        self.add_replica()
         self.first_sample = self.take_sample(1)
 
-    def add_replica(self, name, mebibytes=1):
-        entry_on_side_a = bytes(12) + b"\1" + bytes(2)
-        sector = entry_on_side_a * 32 + bytes(32)
-        sector_count = mebibytes * 2**20 // BLOCK_BYTES // 32
-        (self.directory / f"{name}.table").write_bytes(sector * sector_count)
-        self.add_file(f"{name}.blocks-a", mebibytes)
+    def add_replica(self, mebibytes=1):
+        self.live_block_counts.append(mebibytes * 2**20 // BLOCK_BYTES)
+        self.grow_file("data-0", mebibytes)
 
-    def add_file(self, name, mebibytes):
-        (self.directory / name).write_bytes(b"x" * mebibytes * 2**20)
+    def grow_file(self, name, mebibytes):
+        with (self.directory / name).open("ab") as file:
+            file.write(b"x" * mebibytes * 2**20)
 
     def take_sample(self, assigned_replica_count):
         files = list(self.directory.iterdir())
         base = {"name": "node", "pid": 1} | dict.fromkeys(GROWTH_LIMITS, 0)
         return base | measure_files(
-            files, files + self.leaked_paths, assigned_replica_count
+            files,
+            files + self.leaked_paths,
+            self.live_block_counts,
+            assigned_replica_count,
         )
 
     def list_failed_keys(self, assigned_replica_count):
@@ -80,25 +82,25 @@ class DataDirectoryTest(unittest.TestCase):
         return [text.split()[0] for text in list_growth_violations(samples, ["node"])]
 
     def test_assigned_replicas_pass_and_leftover_ones_fail(self):
-        for name, mebibytes in (("a", 1), ("b", 1), ("c", 64)):
-            self.add_replica(name, mebibytes)
+        for mebibytes in (1, 1, 64):
+            self.add_replica(mebibytes)
         self.assertEqual(self.list_failed_keys(4), [])
         self.assertEqual(self.list_failed_keys(1), ["surplus_replica_count"])
 
-    def test_a_side_that_is_never_punched_fails(self):
-        self.add_file("first.blocks-b", 41)
+    def test_space_that_is_never_freed_fails(self):
+        self.grow_file("data-0", 41)
         self.assertEqual(self.list_failed_keys(1), ["unreferenced_kib"])
 
     def test_a_growing_wal_fails(self):
-        self.add_file("wal", 41)
+        self.grow_file("wal", 41)
         self.assertEqual(self.list_failed_keys(1), ["unreferenced_kib"])
 
     def test_descriptors_of_deleted_files_or_duplicates_fail(self):
-        for name in ("gone.table (deleted)", "first.table"):
+        for name in ("probe (deleted)", "data-0"):
             self.leaked_paths = [self.directory / name] * 11
             self.assertEqual(self.list_failed_keys(1), ["other_descriptor_count"])
 
-    def test_block_files_without_a_table_fail(self):
+    def test_additional_files_fail(self):
         for name in "abcd":
-            self.add_file(f"{name}.blocks-a", 0)
+            self.grow_file(name, 0)
         self.assertEqual(self.list_failed_keys(1), ["other_file_count"])

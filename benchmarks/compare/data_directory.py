@@ -7,27 +7,29 @@ import hashlib
 import mmap
 import os
 import re
-import struct
 from collections import defaultdict
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
+from mapped_files import (
+    BLOCK_BYTES,
+    FRAME_PREFIX,
+    MAPPED_DIRECTORY,
+    Pointer,
+    Run,
+    read_roots,
+    read_run,
+    walk_tree,
+)
 from processes import MIB, BenchmarkError
 
-BLOCK_BYTES = 4096
-#: A frame's checksum, magic, format version, metadata length and salt.
-FRAME_PREFIX = struct.Struct("<I4sIIQ")
+SECTOR_BYTES = 512
 #: Precedes the checksum at the end of each WAL sector that holds no batch.
 FILLER_STAMP = bytes(10) + b"\xff\xff"
 #: The precision of `WalState.head_bytes`.
 HEAD_RESOLUTION_BYTES = MIB
-#: A table page has 8 sectors of 32 entries, and describes 1 MiB of the volume.
-SECTOR_BYTES, SECTOR_ENTRY_COUNT, ENTRY_BYTES, KIND_OFFSET = 512, 32, 15, 12
-KIND_ZERO = 0
-SUFFIX_BY_KIND = {1: ".blocks-a", 2: ".blocks-b"}
 
 
 class DirectFile:
@@ -78,10 +80,11 @@ def is_unused(blocks: memoryview) -> bool:
 
 
 def read_wal_state(data_directory: Path) -> WalState:
-    with closing(DirectFile(data_directory / "checkpoint-0", BLOCK_BYTES)) as file:
+    directory = data_directory / MAPPED_DIRECTORY
+    with closing(DirectFile(directory / "checkpoint-0", BLOCK_BYTES)) as file:
         checkpoint = parse_frame(file.read_at(0), 4)
     if checkpoint is None:
-        raise BenchmarkError(f"{data_directory}/checkpoint-0 has an unknown format")
+        raise BenchmarkError(f"{directory}/checkpoint-0 has an unknown format")
     salt, (_number, size_bytes, _sequence, checkpointed_bytes) = checkpoint
 
     def is_written(offset: int) -> bool:
@@ -99,7 +102,7 @@ def read_wal_state(data_directory: Path) -> WalState:
     # A binary search, among aligned offsets: the unused end of a lap holds old batches.
     low = checkpointed_bytes // HEAD_RESOLUTION_BYTES
     high = low + size_bytes // HEAD_RESOLUTION_BYTES + 1
-    with closing(DirectFile(data_directory / "wal", 8 * BLOCK_BYTES)) as wal:
+    with closing(DirectFile(directory / "wal", 8 * BLOCK_BYTES)) as wal:
         while high - low > 1:
             middle = (low + high) // 2
             if is_written(middle * HEAD_RESOLUTION_BYTES):
@@ -110,47 +113,27 @@ def read_wal_state(data_directory: Path) -> WalState:
     return WalState(size_bytes, checkpointed_bytes, head_bytes)
 
 
-def list_page_kinds(table_path: Path) -> Iterator[tuple[int, bytes]]:
-    """Yield the volume offset of each table page, and the kind of each of its blocks."""
-    with closing(DirectFile(table_path, table_path.stat().st_size or 1)) as file:
-        table = file.read_at(0).tobytes()
-    entries_bytes = SECTOR_ENTRY_COUNT * ENTRY_BYTES
-    for page_start in range(0, len(table), BLOCK_BYTES):
-        kinds = b"".join(
-            table[start + KIND_OFFSET : start + entries_bytes : ENTRY_BYTES]
-            for start in range(page_start, page_start + BLOCK_BYTES, SECTOR_BYTES)
-        )
-        yield page_start // BLOCK_BYTES * MIB, kinds
-
-
 @dataclass(frozen=True)
 class ReplicaContent:
-    #: Of the data blocks and their offsets, whichever side holds them.
+    #: Of the data blocks and their offsets, wherever the files hold them.
     sha256: str
     data_bytes: int
 
 
-def hash_replica(table_path: Path) -> ReplicaContent:
-    digest, data_bytes = hashlib.sha256(), 0
-    with ExitStack() as cleanup:
-        files: dict[int, DirectFile] = {}
-        for offset, kinds in list_page_kinds(table_path):
-            sides = {}
-            for kind in set(kinds) - {KIND_ZERO}:
-                if kind not in SUFFIX_BY_KIND:
-                    raise BenchmarkError(f"{table_path}: corrupt block near {offset}")
-                if kind not in files:
-                    file = DirectFile(table_path.with_suffix(SUFFIX_BY_KIND[kind]), MIB)
-                    files[kind] = cleanup.enter_context(closing(file))
-                sides[kind] = files[kind].read_at(offset)
-            if sides:
-                digest.update(struct.pack("<Q", offset) + bytes(map(bool, kinds)))
-            for run in re.finditer(rb"\x01+|\x02+", kinds):
-                start, end = (index * BLOCK_BYTES for index in run.span())
-                blocks = sides[kinds[run.start()]][start:end]
-                digest.update(blocks)
-                data_bytes += len(blocks)
-    return ReplicaContent(digest.hexdigest(), data_bytes)
+def hash_replica(data_directory: Path, root: Pointer) -> ReplicaContent:
+    if root.has_corrupt_block:
+        raise BenchmarkError(
+            f"{data_directory}: {root.replica:016x} has a corrupt block"
+        )
+    digest, block_count, end_block = hashlib.sha256(), 0, 0
+    for run in (it for it in walk_tree(data_directory, root) if isinstance(it, Run)):
+        # Equal replicas can split their runs at different blocks.
+        if run.first_block != end_block:
+            digest.update(run.first_block.to_bytes(8, "little"))
+        digest.update(read_run(data_directory, run))
+        block_count += run.block_count
+        end_block = run.first_block + run.block_count
+    return ReplicaContent(digest.hexdigest(), block_count * BLOCK_BYTES)
 
 
 def compare_replicas(data_directories: list[Path], copy_count: int) -> list[int]:
@@ -159,15 +142,16 @@ def compare_replicas(data_directories: list[Path], copy_count: int) -> list[int]
     Return the bytes of data in each volume. Replicas are matched by their content, so
     no two volumes may be equal.
     """
-    tables = [path for one in data_directories for path in one.glob("*.table")]
+    replicas = [(path, root) for path in data_directories for root in read_roots(path)]
     copies: dict[ReplicaContent, list[Path]] = defaultdict(list)
     with ThreadPoolExecutor(24) as executor:
-        for table, content in zip(tables, executor.map(hash_replica, tables)):
-            copies[content].append(table)
+        contents = executor.map(lambda replica: hash_replica(*replica), replicas)
+        for (path, _), content in zip(replicas, contents):
+            copies[content].append(path)
     differences = [
         f"{content}: {' '.join(map(str, paths))}"
         for content, paths in copies.items()
-        if not len(paths) == len({path.parent for path in paths}) == copy_count
+        if not len(paths) == len(set(paths)) == copy_count
     ]
     if differences:
         summary = f"replicas differ: these do not have {copy_count} identical copies"

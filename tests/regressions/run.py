@@ -86,6 +86,8 @@ def run_case(case, log_directory):
             stdout=output,
             stderr=output,
         )
+        # Nobody can delete the files of a pinned data directory.
+        subprocess.call(["chattr", "-R", "-f", "-i", directory])
     message = (log_directory / "message").read_text()
     return exit_code, message, time.monotonic() - start_time
 

@@ -7,7 +7,8 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from unittest import mock
 
-from data_directory import BLOCK_BYTES, WalState
+from data_directory import WalState
+from mapped_files import BLOCK_BYTES, PAGE_HEADER, locate_address, read_maps
 from processes import MIB, BenchmarkError
 from real_size import (
     LARGE_EXTENT_BYTES,
@@ -45,22 +46,15 @@ def start_system(cleanup, system, volumes):
 
 
 @contextmanager
-def change_files(paths, change):
-    """Replace the content of each file by `change(content)`, and restore it afterwards."""
-    originals = {path: path.read_bytes() for path in paths}
-    try:
-        for path, content in originals.items():
-            path.write_bytes(change(content))
-        yield
-    finally:
-        for path, content in originals.items():
-            path.write_bytes(content)
-
-
-def flip_bit(content):
-    """Flip a bit of the last whole block. The bytes after it are padding."""
-    index = len(content) - len(content) % BLOCK_BYTES - 1
-    return content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :]
+def change_byte(path, offset, change):
+    """Replace one byte by `change(value)`, and restore it afterwards."""
+    with path.open("r+b", buffering=0) as file:
+        original = os.pread(file.fileno(), 1, offset)
+        try:
+            os.pwrite(file.fileno(), bytes([change(original[0])]), offset)
+            yield
+        finally:
+            os.pwrite(file.fileno(), original, offset)
 
 
 class QvolTest(unittest.TestCase):
@@ -87,22 +81,26 @@ class QvolTest(unittest.TestCase):
         self.assertLess(logged_mib, 2 * self.figures["total_mib"] + 2)
 
     def test_one_flipped_bit_in_one_replica_fails(self):
-        table = next(self.system.data_directories[1].glob("*.table"))
+        directory = self.system.data_directories[1]
+        path, offset = locate_address(
+            directory, read_maps(directory)[0].runs[-1].address
+        )
         with (
-            change_files(table.parent.glob(f"{table.stem}.blocks-*"), flip_bit),
-            self.assertRaisesRegex(BenchmarkError, f"(?s)differ.*{table.name}"),
+            change_byte(path, offset + BLOCK_BYTES - 1, lambda value: value ^ 1),
+            self.assertRaisesRegex(BenchmarkError, f"(?ms)differ.*: {directory}$"),
         ):
             self.check_replicas()
 
     def test_blocks_missing_from_every_replica_fail(self):
-        with (
-            change_files(
-                self.system.directory.rglob("*.table"),
-                lambda table: bytes(BLOCK_BYTES) + table[BLOCK_BYTES:],
-            ),
-            self.assertRaisesRegex(BenchmarkError, "incomplete"),
-        ):
-            self.check_replicas()
+        with ExitStack() as cleanup:
+            for directory in self.system.data_directories:
+                for leaf in (leaf for it in read_maps(directory) for leaf in it.leaves):
+                    path, offset = locate_address(directory, leaf.address)
+                    # The leaf's count of entries.
+                    offset += PAGE_HEADER.size - 2
+                    cleanup.enter_context(change_byte(path, offset, lambda _: 0))
+            with self.assertRaisesRegex(BenchmarkError, "incomplete|differ"):
+                self.check_replicas()
 
 
 class HolesTest(unittest.TestCase):

@@ -14,6 +14,7 @@ pub fn describe_disk(status: &HostStatus) -> DiskReport {
         is_available: status.has_all_disks(),
         boot_number: status.boot_number,
         marker: status.marker,
+        is_pinned: status.is_pinned,
         copied_replica_count: copied.count(),
     }
 }

@@ -120,6 +120,8 @@ pub struct DiskReport {
     /// `separate_file_system`, `same_file_system` as the data directory, or `unwritable`.
     #[schema(value_type = String)]
     pub marker: MarkerState,
+    /// Whether `qvol pin` keeps its files from being deleted or moved.
+    pub is_pinned: bool,
     /// The replicas that do not vote because the data directory was copied without a clean stop.
     pub copied_replica_count: usize,
 }

@@ -20,6 +20,8 @@ pub struct HostStatus {
     /// Identifies this start on the first disk.
     pub boot_number: u64,
     pub marker: MarkerState,
+    /// Nobody can delete or move the files of any open disk.
+    pub is_pinned: bool,
     /// The volumes whose controller runs here.
     pub volumes: Vec<VolumeStatus>,
     pub replicas: Vec<ReplicaStatus>,

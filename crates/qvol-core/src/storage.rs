@@ -196,6 +196,11 @@ pub trait Storage {
         false
     }
 
+    /// Whether the disk has long failed to store what its WAL holds, although the WAL may still work.
+    fn is_write_back_failing(&self) -> bool {
+        false
+    }
+
     /// Whether a start lost mutations of the replica and recovered later ones. Its state is then not
     /// even that of a prefix. This is as durable as the replica's damage, and is cleared with it.
     fn has_mutation_gap(&self, _replica: ReplicaId) -> bool {

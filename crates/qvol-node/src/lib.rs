@@ -7,7 +7,7 @@
 
 mod catalog_cache;
 mod clients;
-mod disk_probe;
+mod disk_watch;
 mod event_loop;
 mod fallback;
 mod gateway_actor;
@@ -18,10 +18,10 @@ mod marker_files;
 mod options;
 mod shard_actor;
 mod shards;
-mod wal_watch;
 
 pub use catalog_cache::{ADDRESS_FILE, CATALOG_FILE, load_catalog};
+pub use disk_watch::{FileCheck, FileState};
 pub use handle::{CatalogHandle, Handle};
 pub use host::Host;
 pub use options::{MarkerOptions, NbdOptions, Options};
-pub use shards::{DiskOpenError, DiskOpener, ShardError, Shards, UnlinkCheck};
+pub use shards::{DiskOpenError, DiskOpener, ShardError, Shards};

@@ -14,11 +14,9 @@ use qvol_core::{Endpoint, HostCall, MarkerState, Message, ReplicaReply, Shard, S
 use qvol_transport::{LinkEvent, LinkMetrics, Links};
 
 use crate::{
-    disk_probe::DiskProbe,
+    disk_watch::DiskWatch,
     event_loop::{Actor, Iteration, METRICS_INTERVAL},
     marker_files::MarkerWriter,
-    shards::UnlinkCheck,
-    wal_watch::WalWatch,
 };
 
 /// What a shard's thread shares with the others, apart from messages.
@@ -63,10 +61,7 @@ pub(crate) struct ShardActor<S> {
     marker_writer: Option<MarkerWriter>,
     /// A [`HostCall::SyncDisks`] and its sender, held until the marker's disk has completed a write.
     marker_probe: Option<(JoinHandle<bool>, Endpoint, Message)>,
-    /// Of the data directory, and of the state directory.
-    disk_probes: Option<[DiskProbe; 2]>,
-    wal_watch: Option<WalWatch>,
-    unlink_check: UnlinkCheck,
+    disk_watch: DiskWatch,
     monitor: Arc<ShardMonitor>,
     /// Called once the gateway has been sent the shard's state.
     on_serving: Option<Box<dyn FnOnce()>>,
@@ -77,9 +72,7 @@ impl<S: Storage> ShardActor<S> {
     pub fn new(
         shard: Shard<S>,
         marker_writer: Option<MarkerWriter>,
-        disk_probes: Option<[DiskProbe; 2]>,
-        wal_watch: Option<WalWatch>,
-        unlink_check: UnlinkCheck,
+        disk_watch: DiskWatch,
         monitor: Arc<ShardMonitor>,
         on_serving: Box<dyn FnOnce()>,
     ) -> Self {
@@ -88,9 +81,7 @@ impl<S: Storage> ShardActor<S> {
             shard,
             marker_writer,
             marker_probe: None,
-            disk_probes,
-            wal_watch,
-            unlink_check,
+            disk_watch,
             monitor,
             on_serving,
             next_metrics_time,
@@ -100,7 +91,7 @@ impl<S: Storage> ShardActor<S> {
     /// Records the clean stop, and closes the disk. The links must be closed.
     pub fn finish(mut self) {
         // A clean stop would make a copy count as exact, although it was made while the node ran.
-        if self.poll_missing_wal() {
+        if self.disk_watch.poll_moved_file() {
             return;
         }
         if let Some((writer, position)) = self.marker_writer.zip(self.shard.get_disk_position()) {
@@ -108,14 +99,10 @@ impl<S: Storage> ShardActor<S> {
         }
     }
 
-    fn poll_missing_wal(&mut self) -> bool {
-        self.wal_watch.as_mut().is_some_and(WalWatch::poll_missing)
-    }
-
-    /// Blocks as a hung disk does, so that the shard neither acknowledges a write nor creates a file
-    /// in the former directory. Breaks if a stop is requested meanwhile.
-    fn wait_for_wal(&mut self) -> ControlFlow<()> {
-        while self.poll_missing_wal() {
+    /// Blocks as a hung disk does while a file is moved, so that the shard acknowledges no write that a
+    /// restart would miss. Breaks if a stop is requested meanwhile.
+    fn wait_for_files(&mut self) -> ControlFlow<()> {
+        while self.disk_watch.poll_moved_file() {
             if self.monitor.is_stop_requested() {
                 return ControlFlow::Break(());
             }
@@ -166,17 +153,13 @@ impl<S: Storage> ShardActor<S> {
     }
 
     fn run_periodic_tasks(&mut self, links: &Links, now: Duration) {
-        let poll_failure =
-            |probe: &mut DiskProbe| probe.poll_failure(now, self.shard.get_disk_position());
-        let [has_data_disk_failed, has_state_disk_failed] = self
-            .disk_probes
-            .as_mut()
-            .map_or([false; 2], |probes| probes.each_mut().map(poll_failure));
-        self.shard.set_probe_failure(has_data_disk_failed || (self.unlink_check)(false));
+        let [has_data_disk_failed, has_state_disk_failed] =
+            self.disk_watch.poll_failures(now, self.shard.get_disk_position());
+        self.shard.set_probe_failure(has_data_disk_failed);
+        self.shard.set_pinned(self.disk_watch.is_pinned());
         if let Some(writer) = &mut self.marker_writer {
             if let Some(position) = self.shard.get_disk_position() {
-                let probes = self.disk_probes.as_ref();
-                let is_unreadable = probes.is_some_and(|[_, state]| state.take_bad_sector());
+                let is_unreadable = self.disk_watch.take_bad_marker_sector();
                 writer.retry_failed_save(position, is_unreadable);
             }
             let state =
@@ -202,17 +185,15 @@ impl<S: Storage> Actor for ShardActor<S> {
         self.shard.set_time(iteration.uptime);
         if iteration.uptime >= self.next_metrics_time {
             self.next_metrics_time = iteration.uptime + METRICS_INTERVAL;
-            self.wait_for_wal()?;
+            self.wait_for_files()?;
             self.run_periodic_tasks(links, iteration.uptime);
         }
         if let Some((probe, from, message)) = self.marker_probe.take_if(|it| it.0.is_finished())
             && probe.join().unwrap_or(false)
         {
             // `ok-to-stop` can follow a move before the periodic check does.
-            self.wait_for_wal()?;
-            if !(self.unlink_check)(true) {
-                self.shard.handle_message(from, message);
-            }
+            self.wait_for_files()?;
+            self.shard.handle_message(from, message);
         }
         links.receive(iteration.instant, |event| match event {
             LinkEvent::Message { from, message } => self.handle_message(from, message),

@@ -18,11 +18,10 @@ use qvol_transport::{LinkMetrics, Links, Router};
 
 use crate::{
     Handle, MarkerOptions,
-    disk_probe::DiskProbe,
+    disk_watch::{DiskWatch, FileCheck, FileState},
     event_loop::EventLoop,
-    marker_files::{MarkerWriter, get_marker_path, load_evidence, read_wal_identity},
+    marker_files::{MarkerWriter, load_evidence, read_wal_identity},
     shard_actor::{ShardActor, ShardMonitor},
-    wal_watch::WalWatch,
 };
 
 const DISK_TOKEN: Token = Token(0);
@@ -30,10 +29,6 @@ const DISK_TOKEN: Token = Token(0);
 const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
 
 pub type ShardError = Box<dyn Error + Send + Sync>;
-
-/// Returns whether another process has unlinked an open file of the storage. With the argument
-/// `true`, it examines every file, even if the directory seems unchanged.
-pub type UnlinkCheck = Box<dyn FnMut(bool) -> bool>;
 
 /// Opens one shard's disk, on that shard's thread.
 pub trait DiskOpener: Send + 'static {
@@ -43,8 +38,8 @@ pub trait DiskOpener: Send + 'static {
     fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError>;
 
     /// The default is for a storage without files.
-    fn create_unlink_check(_storage: &Self::Storage) -> UnlinkCheck {
-        Box::new(|_| false)
+    fn create_file_check(_storage: &Self::Storage) -> FileCheck {
+        Box::new(|| FileState::Unpinned)
     }
 }
 
@@ -176,11 +171,11 @@ impl ShardLaunch {
         self.publish_birth_time();
         let result = loop {
             let opened = opener.open_storage();
-            match opened.and_then(|it| Ok((it, self.open_wal_watch()?, self.read_evidence()?))) {
-                Ok(((storage, descriptor), wal_watch, evidence)) => {
-                    let unlink_check = O::create_unlink_check(&storage);
+            match opened.and_then(|it| Ok((it, self.read_evidence()?))) {
+                Ok(((storage, descriptor), evidence)) => {
+                    let file_check = O::create_file_check(&storage);
                     let built = self.build_shard(&event_loop, storage, descriptor, evidence);
-                    break built.map(|built| (built, wal_watch, unlink_check));
+                    break built.map(|built| (built, file_check));
                 }
                 Err(DiskOpenError::Refused(error)) => break Err(error),
                 Err(DiskOpenError::Unavailable(error)) => {
@@ -192,31 +187,18 @@ impl ShardLaunch {
                 return;
             }
         };
-        let ((shard, marker_writer), wal_watch, unlink_check) = match result {
+        let ((shard, marker_writer), file_check) = match result {
             Ok(opened) => opened,
             Err(error) => return on_start(Err(error)),
         };
-        let disk_probes = match self.marker.as_ref().map(start_disk_probes).transpose() {
-            Ok(probes) => probes,
+        let disk_watch = match DiskWatch::start(file_check, self.marker.as_ref()) {
+            Ok(watch) => watch,
             Err(error) => return on_start(Err(error.into())),
         };
         let on_serving = Box::new(|| on_start(Ok(())));
-        let mut actor = ShardActor::new(
-            shard,
-            marker_writer,
-            disk_probes,
-            wal_watch,
-            unlink_check,
-            self.monitor,
-            on_serving,
-        );
+        let mut actor = ShardActor::new(shard, marker_writer, disk_watch, self.monitor, on_serving);
         event_loop.run(&mut actor).expect("epoll_wait fails only on invalid arguments");
         actor.finish();
-    }
-
-    fn open_wal_watch(&self) -> Result<Option<WalWatch>, DiskOpenError> {
-        let result = self.marker.as_ref().map(|marker| WalWatch::open(&marker.wal_path));
-        result.transpose().map_err(|error| DiskOpenError::Unavailable(error.into()))
     }
 
     fn read_evidence(&self) -> Result<DiskEvidence, DiskOpenError> {
@@ -256,17 +238,4 @@ impl ShardLaunch {
             self.router.record_disk_birth_time(birth_time);
         }
     }
-}
-
-fn start_disk_probes(options: &MarkerOptions) -> std::io::Result<[DiskProbe; 2]> {
-    let MarkerOptions { directory, wal_path, .. } = options.clone();
-    Ok([
-        DiskProbe::start(move |_| vec![wal_path.clone()])?,
-        DiskProbe::start(move |disk| {
-            // The marker has only one sector.
-            let entries = std::fs::read_dir(&directory).into_iter().flatten().flatten();
-            let catalog_paths = entries.map(|entry| entry.path().join(crate::CATALOG_FILE));
-            [get_marker_path(&directory, disk)].into_iter().chain(catalog_paths).collect()
-        })?,
-    ])
 }

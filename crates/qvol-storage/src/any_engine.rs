@@ -89,6 +89,7 @@ impl<D: Disk> Storage for AnyEngine<D> {
         fn get_last_committed_entry(self: &Self, replica: ReplicaId) -> Option<(Epoch, LogIndex)>;
         fn has_lasting_defects(self: &Self, replica: ReplicaId) -> bool;
         fn is_unwritable(self: &Self, replica: ReplicaId) -> bool;
+        fn is_write_back_failing(self: &Self) -> bool;
         fn has_mutation_gap(self: &Self, replica: ReplicaId) -> bool;
         fn set_priority(self: &mut Self, priority: Priority);
         fn estimate_cost(self: &Self, replica: ReplicaId, operation: &Operation) -> u64;

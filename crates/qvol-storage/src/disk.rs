@@ -16,6 +16,8 @@ pub const MAX_FILE_BYTES: u64 = MAX_VOLUME_BYTES + (16 << 30);
 
 /// 3.75 TiB, which every supported file system allows. No group of the allocator spans two files.
 pub const DATA_FILE_BLOCKS: u64 = 15 << 26;
+/// A data directory has this many data files from its start, and so holds up to 240 TiB.
+pub const DATA_FILE_COUNT: u8 = 64;
 
 /// One of the two files in which a replica's block can be, at the same offset in either.
 ///
@@ -62,6 +64,11 @@ impl FileId {
             Self::Table(replica) | Self::Blocks(replica, _) => Some(replica),
             Self::Wal | Self::Checkpoint(_) | Self::Reserve | Self::Data(_) | Self::Space => None,
         }
+    }
+
+    /// Whether the mapped layout uses the file. Such a file stays open, and is never removed.
+    pub fn is_mapped(self) -> bool {
+        matches!(self, Self::Wal | Self::Checkpoint(_) | Self::Data(_) | Self::Space)
     }
 
     pub fn list_replica_files(replica: ReplicaId) -> [Self; 3] {
@@ -222,7 +229,7 @@ pub trait Disk {
     fn read_format(&mut self) -> Option<u32>;
     /// Durably marks the disk as of format `version`, so that versions that lack it refuse the disk.
     fn record_format(&mut self, version: u32) -> Result<(), DiskError>;
-    /// Returns each file with its length in bytes.
+    /// Returns each file with its length in bytes. An empty mapped file counts as missing.
     fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError>;
     /// Returns a number that guests cannot predict.
     fn generate_salt(&mut self) -> Result<u64, DiskError>;
@@ -267,6 +274,16 @@ pub enum OpenError {
          and set no limit on file sizes (`ulimit -f`)"
     )]
     FileSizeLimit(PathBuf),
+    #[error(
+        "data directory {0} is on an ext4 that buffers O_DIRECT I/O, which hides the device's errors; \
+         mount it without data=journal, and use neither `chattr +j` nor fscrypt on it"
+    )]
+    BufferedIo(PathBuf),
+    #[error(
+        "data directory {path} holds both {file} and mapped/{file}, so files of two versions of qvol \
+         were copied into it; nothing was changed; restore one copy into an empty directory"
+    )]
+    DuplicateFile { path: PathBuf, file: FileId },
     #[error("the WAL size is {0} bytes; it must be at least {MIN_WAL_BYTES}")]
     WalTooSmall(u64),
     #[error(

@@ -25,8 +25,6 @@ const MIN_PROBED_DELAY: Duration = Duration::from_secs(1);
 /// This many successful probes in a row, each between two failures, rule out an outage of the device.
 const MIN_PROBE_COUNT: u32 = 2;
 
-/// A disk whose WAL has failed for this long is dead, and all its replicas are damaged.
-const DEAD_DISK_TIMEOUT: Duration = Duration::from_secs(600);
 /// Shorter failures of the WAL may be sporadic, and must not excuse a file that fails for good.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
 
@@ -37,12 +35,18 @@ pub struct FailureStreak {
     count: u32,
     /// Sorted. They wait for a stalled WAL whose failures count as permanent.
     unwritable_replicas: Vec<ReplicaId>,
+    is_lasting: bool,
     has_probed: bool,
 }
 
 impl FailureStreak {
     pub fn is_unwritable(&self, replica: ReplicaId) -> bool {
         self.unwritable_replicas.binary_search(&replica).is_ok()
+    }
+
+    /// Whether the failures have lasted longer than a device's reset does.
+    pub fn is_lasting(&self) -> bool {
+        self.is_lasting
     }
 
     pub fn is_outage(&self, now: Duration) -> bool {
@@ -71,31 +75,33 @@ impl FailureStreak {
         replicas.map(|id| Mutation::Replica(id, ReplicaMutation::RaiseMaxVersion(0))).collect()
     }
 
-    /// Returns whether the failures count as permanent.
+    /// Returns [`Self::is_lasting`].
     pub fn record_failure(&mut self, now: Duration) -> bool {
         if self.count == 0 {
             self.start_time = now;
         }
         self.count = self.count.saturating_add(1);
-        self.count >= MIN_FAILURE_COUNT && now >= self.start_time + FAILURE_TIMEOUT
+        self.is_lasting =
+            self.count >= MIN_FAILURE_COUNT && now >= self.start_time + FAILURE_TIMEOUT;
+        self.is_lasting
     }
 
-    /// Records a failed write of the WAL or the checkpoint, and returns the replicas to damage. Nothing
-    /// is lost, so while the WAL is stalled, those that wait for it are only unwritable.
+    /// Nothing is lost, so the replicas that wait for the WAL are only unwritable.
+    pub fn record_wal_failure(&mut self, now: Duration, wal: &Wal) {
+        if self.record_failure(now) {
+            self.unwritable_replicas = wal.list_unsynced_replicas();
+        }
+    }
+
+    /// Records a failed write of the sparse layout's WAL or checkpoint. Returns the replicas to damage.
     pub fn record_log_failure(
         &mut self,
         now: Duration,
         wal: &Wal,
         state: &State<impl ReplicaState>,
     ) -> Vec<ReplicaId> {
-        if !self.record_failure(now) {
-            Vec::new()
-        } else if wal.is_writing() && now < self.start_time + DEAD_DISK_TIMEOUT {
-            self.unwritable_replicas = wal.list_unsynced_replicas();
-            Vec::new()
-        } else {
-            state.list_replicas()
-        }
+        self.record_wal_failure(now, wal);
+        if self.is_lasting && !wal.is_writing() { state.list_replicas() } else { Vec::new() }
     }
 }
 

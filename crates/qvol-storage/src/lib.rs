@@ -37,7 +37,9 @@ pub use any_engine::AnyEngine;
 pub use buffer::Buffer;
 pub use disk::*;
 pub use engine::{Engine, EngineOptions, Layout, MIN_WAL_BYTES};
-pub use file_disk::{Backend, FileDisk, FileDiskOptions, UnlinkWatch};
+pub use file_disk::{
+    Backend, FileDisk, FileDiskOptions, FileMonitor, MAPPED_DIRECTORY, pin_files, unpin_files,
+};
 #[cfg(feature = "simulation")]
 pub use mapped::BlockLocations;
 pub use mapped::{MappedEngine, SpaceReport};

@@ -47,6 +47,10 @@ enum Command {
     Join(commands::join::JoinArgs),
     /// Format this host's data directory if it is empty, such as after a disk was replaced
     Format(commands::format::FormatArgs),
+    /// Protect this host's data files from `rm` and `mv`, as qvol-pin.service does; needs root
+    Pin(commands::pin::PinArgs),
+    /// Allow this host's data files to be moved or deleted; needs root, and a stopped node
+    Unpin(commands::pin::PinArgs),
     /// Issue client certificates and rotate the CA
     #[command(subcommand)]
     Cert(commands::cert::CertCommand),
@@ -80,6 +84,8 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Invite(arguments) => arguments.run(&load_config()?),
         Command::Join(arguments) => arguments.run(config_path),
         Command::Format(arguments) => arguments.run(&load_config()?),
+        Command::Pin(arguments) => arguments.pin_disk(&load_config()?),
+        Command::Unpin(arguments) => arguments.unpin_disk(&load_config()?),
         Command::Cert(command) => command.run(&load_config()?),
         Command::Config(arguments) => arguments.run(&load_config()?),
         Command::Demo(arguments) => arguments.run(),

@@ -5,7 +5,6 @@ mod common;
 use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
-    path::PathBuf,
     process::Command,
     thread,
     time::Duration,
@@ -18,7 +17,7 @@ const NODES: [&str; 3] = ["node1", "node2", "node3"];
 const VOLUME: &str = "vm";
 const PAGE_SIZE: usize = 4096;
 
-/// Returns a cluster whose volume starts with ones, which node2 has in its replica's files.
+/// Returns a cluster whose volume starts with ones, which node2 has in its data file.
 fn start_cluster() -> TestCluster {
     let cluster = TestCluster::start(&["--nodes", "3", "--set", "wal_size=2MiB"]);
     cluster.create_volume(VOLUME, "16MiB", &NODES);
@@ -33,12 +32,6 @@ fn start_cluster() -> TestCluster {
 /// Writes `byte` to the first 64 KiB until the WALs of a majority have wrapped.
 fn fill_wal(cluster: &TestCluster, byte: u8) {
     run_qemu_io(&cluster.get_uri("node1", VOLUME), &[&*format!("write -P {byte} 0 64k"); 48]);
-}
-
-fn find_replica_file(cluster: &TestCluster, node: &str, extension: &str) -> Option<PathBuf> {
-    let entries = fs::read_dir(cluster.get_node(node).data_dir).unwrap();
-    let mut paths = entries.map(|entry| entry.unwrap().path());
-    paths.find(|path| path.extension().is_some_and(|other| other == extension))
 }
 
 /// Starts `node` while all others are down. Returns whether its replica is in doubt.
@@ -79,7 +72,7 @@ fn check_rot_in_the_last_write(choose_offset: impl Fn(&[u8], usize) -> usize) {
     write_and_kill(&cluster, "node1");
     cluster.control_nodes("pause", &["node2"]);
 
-    let path = cluster.get_node("node1").data_dir.join("wal");
+    let path = cluster.get_node("node1").get_storage_path("wal");
     let (wal, file) = (fs::read(&path).unwrap(), File::options().write(true).open(&path).unwrap());
     let data_offset = wal.windows(64).position(|bytes| bytes == [0xa7; 64]).unwrap();
     let offset = choose_offset(&wal, data_offset);
@@ -123,7 +116,7 @@ fn one_failed_read_of_the_wal_on_two_nodes_costs_nothing() {
         let start = cluster.build_dev_command(&["node", "start", node]);
         let mut command = Command::new("strace");
         command.args(["-D", "-f", "--trace=pread64", "--inject=pread64:error=EIO:when=9", "-o"]);
-        command.arg(&trace_path).arg("-P").arg(cluster.get_node(node).data_dir.join("wal"));
+        command.arg(&trace_path).arg("-P").arg(cluster.get_node(node).get_storage_path("wal"));
         command.arg(start.get_program()).args(start.get_args());
         cluster.spawn(&format!("start-{node}"), &mut command).wait_for_success();
         assert_contains(&fs::read_to_string(trace_path).unwrap(), "(INJECTED)");
@@ -132,13 +125,11 @@ fn one_failed_read_of_the_wal_on_two_nodes_costs_nothing() {
 }
 
 #[test]
-fn older_copies_of_a_replicas_files_are_noticed_with_every_peer_down() {
-    for extensions in [&["table", "blocks-a"][..], &["table"], &["blocks-a"]] {
+fn older_copies_of_the_data_files_are_noticed_with_every_peer_down() {
+    for names in [&["data-0", "space"][..], &["data-0"]] {
         let cluster = start_cluster();
         cluster.control_nodes("stop", &["node2"]);
-        let paths = extensions
-            .iter()
-            .map(|extension| find_replica_file(&cluster, "node2", extension).unwrap());
+        let paths = names.iter().map(|name| cluster.get_node("node2").get_storage_path(name));
         let backups = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
         cluster.control_nodes("start", &["node2"]);
         cluster.wait_until_healthy(VOLUME);
@@ -148,19 +139,19 @@ fn older_copies_of_a_replicas_files_are_noticed_with_every_peer_down() {
         cluster.control_nodes("stop", &["node1", "node2"]);
 
         backups.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-        assert!(start_alone(&cluster, "node2"), "an old {extensions:?} was not noticed");
+        assert!(start_alone(&cluster, "node2"), "an old {names:?} was not noticed");
         assert_healed(&cluster, 2);
     }
 }
 
 #[test]
 fn truncated_file_is_noticed_with_every_peer_down_and_is_rebuilt() {
-    for extension in ["table", "blocks-a"] {
+    for length in [0, 100] {
         let cluster = start_cluster();
         cluster.control_nodes("stop", &NODES);
-        let path = find_replica_file(&cluster, "node2", extension).unwrap();
-        File::options().write(true).open(path).unwrap().set_len(100).unwrap();
-        assert!(start_alone(&cluster, "node2"), "a truncated {extension} was not noticed");
+        let path = cluster.get_node("node2").get_storage_path("data-0");
+        File::options().write(true).open(path).unwrap().set_len(length).unwrap();
+        assert!(start_alone(&cluster, "node2"), "a file of {length} bytes was not noticed");
         assert!(!start_alone(&cluster, "node3"));
         assert_healed(&cluster, 1);
     }

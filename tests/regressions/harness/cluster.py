@@ -9,7 +9,8 @@ import signal
 import ssl
 from pathlib import Path
 
-from .blocks import MIB, build_block, find_content, flip_bit
+from .blocks import BLOCK_SIZE, MIB, build_block, find_content, flip_bit
+from .mapped_files import MAPPED_DIRECTORY, locate_address, read_maps
 from .nbd_client import HandshakeRefused, NbdClient, NbdError
 from .processes import (
     create_directory,
@@ -55,6 +56,11 @@ class Node:
     rack: str = ""
     pid: int = 0
     command_prefix: tuple = ()
+
+    @property
+    def mapped_directory(self):
+        """Holds `wal`, `checkpoint-0` and `data-0`. Releases up to 0.2.0 have them in `data_directory`."""
+        return self.data_directory / MAPPED_DIRECTORY
 
 
 class Cluster:
@@ -302,7 +308,35 @@ class Cluster:
 
     def list_block_files(self, name):
         directory = self.nodes[name].data_directory
-        return [*directory.glob("*.blocks-?"), *directory.glob("data-0")]
+        return [*directory.glob("*.blocks-?"), *directory.glob("**/data-0")]
+
+    def list_files(self, *names):
+        directories = (self.nodes[name].data_directory for name in names)
+        return [path for it in directories for path in it.rglob("*") if path.is_file()]
+
+    def run_pin_command(self, name, command="pin", **options):
+        """Runs `qvol pin` or `qvol unpin` for a node. run.py unpins what is left."""
+        arguments = [
+            it for it in self.nodes[name].arguments if it != "--format-if-empty"
+        ]
+        arguments[arguments.index("node")] = command
+        return run_command(self.program, *arguments, **options)
+
+    def pin_disks(self):
+        for name in self.nodes:
+            self.run_pin_command(name)
+
+    def find_leaf(self, name, index=0):
+        """Returns the path and the offset of the leaf for block `index` of the node's only replica."""
+        directory = self.nodes[name].data_directory
+        [replica_map] = read_maps(directory)
+        *_, leaf = (it for it in replica_map.leaves if it.first_block <= index)
+        return locate_address(directory, leaf.address)
+
+    def corrupt_leaf(self, name, index=0):
+        path, offset = self.find_leaf(name, index)
+        flip_bit(path, offset + BLOCK_SIZE - 1)
+        return path, offset
 
     def find_block(self, name, label="data", index=0):
         """Waits for the block's write-back, and returns its path and offset."""

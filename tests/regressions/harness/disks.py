@@ -64,6 +64,20 @@ class LoopDisk:
         run_command(*MKFS_COMMANDS[file_system].split(), self.device)
         run_command("mount", self.device, self.mount_point)
 
+    def unmount(self):
+        """The kernel closes an exited node's files with a delay."""
+        require_condition(
+            lambda: (
+                run_command("umount", self.mount_point, check=False).returncode == 0
+            ),
+            30,
+            "the unmount",
+        )
+
+    def remount(self, options):
+        self.unmount()
+        run_command("mount", "-o", options, self.device, self.mount_point)
+
     def send_command(self, command):
         with open(self.backing_directory / "control", "r+b", buffering=0) as file:
             file.write(command.encode())
@@ -73,13 +87,7 @@ class LoopDisk:
             return file.read(1) == b"1"
 
     def restore_power(self):
-        require_condition(
-            lambda: (
-                run_command("umount", self.mount_point, check=False).returncode == 0
-            ),
-            30,
-            "the unmount",
-        )
+        self.unmount()
         run_command("blockdev", "--flushbufs", self.device, check=False)
         self.send_command("restore")
         run_command("mount", self.device, self.mount_point)

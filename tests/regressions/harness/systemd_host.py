@@ -77,7 +77,7 @@ class SystemdHost:
             SYSTEMD_DIRECTORY / "system-generators/systemd-fstab-generator",
             root / "generators",
         )
-        for name in ("qvol.service", "qvol.socket"):
+        for name in ("qvol.service", "qvol.socket", "qvol-pin.service"):
             shutil.copy(PACKAGING_DIRECTORY / name, root / "units")
         for pattern in (
             "*.target",

@@ -51,6 +51,7 @@ impl Fleet {
                 shards: Default::default(),
                 boot_number: 1,
                 marker: Default::default(),
+                is_pinned: true,
                 space: DiskSpace {
                     capacity_bytes: 12 << 40,
                     free_bytes: 3 << 40,

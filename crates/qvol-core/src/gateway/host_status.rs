@@ -71,6 +71,7 @@ impl Gateway {
             space,
             boot_number: first_disk.map_or(0, |disk| disk.boot_number),
             marker: first_disk.map(|disk| disk.marker).unwrap_or_default(),
+            is_pinned: first_disk.is_some() && disks().all(|disk| disk.is_pinned),
             volumes: (self.controllers.range(first_volume..))
                 .filter_map(|(_, controller)| controller.build_status(context))
                 .take(MAX_PAGE_CONFIG_COUNT + 1)

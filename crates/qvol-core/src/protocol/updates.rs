@@ -77,6 +77,7 @@ pub(crate) struct DiskSummary {
     pub marker: MarkerState,
     pub is_draining: bool,
     pub is_hung: bool,
+    pub is_pinned: bool,
     pub resync_limits: ResyncLimits,
     pub counters: Counters,
 }

@@ -222,6 +222,11 @@ impl<S: Storage> Shard<S> {
     }
 
     /// Only sets what the status reports.
+    pub fn set_pinned(&mut self, is_pinned: bool) {
+        self.set.disk.is_pinned = is_pinned;
+    }
+
+    /// Only sets what the status reports.
     pub fn set_marker_state(&mut self, state: MarkerState) {
         self.marker_state = state;
     }

@@ -112,6 +112,7 @@ pub(super) struct Disk<S> {
     /// The position of the last witness record that is not durable, and since when one has waited.
     witness_sync: Option<(WalPosition, Duration)>,
     pub has_failed_probe: bool,
+    pub is_pinned: bool,
     /// The storage's durable position, and when it last advanced.
     last_progress: (WalPosition, Duration),
     slow_until: Duration,
@@ -134,6 +135,7 @@ impl<S: Storage> Disk<S> {
             sync_waiters: VecDeque::new(),
             witness_sync: None,
             has_failed_probe: false,
+            is_pinned: false,
             last_progress: Default::default(),
             slow_until: Duration::ZERO,
             resume_at: None,

@@ -119,7 +119,10 @@ fn summarize_disk(
         space: disk.storage.get_space(),
         marker,
         is_draining: record.is_draining,
-        is_hung: disk.has_failed_probe || disk.is_hung(context),
+        is_hung: disk.has_failed_probe
+            || disk.is_hung(context)
+            || disk.storage.is_write_back_failing(),
+        is_pinned: disk.is_pinned,
         resync_limits: disk.get_resync_limits(context),
         counters: context.counters.clone(),
     }

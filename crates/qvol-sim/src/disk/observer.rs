@@ -177,6 +177,10 @@ impl Storage for ObservedStorage {
         self.backend.has_lasting_defects(replica)
     }
 
+    fn is_write_back_failing(&self) -> bool {
+        self.backend.is_write_back_failing()
+    }
+
     fn is_unwritable(&self, replica: ReplicaId) -> bool {
         self.backend.is_unwritable(replica)
     }

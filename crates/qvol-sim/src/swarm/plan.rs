@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use clap::ValueEnum;
 use qvol_core::{BLOCK_BYTES, MAX_VOLUME_BYTES, Settings};
-use qvol_storage::{EngineOptions, Layout};
+use qvol_storage::EngineOptions;
 
 use crate::{
     Damage, LinkConditions, SECTOR_SIZE, StorageKind, Workload, WorldOptions, from_micros,
@@ -163,10 +163,7 @@ impl Plan {
             } else {
                 StorageKind::Model
             },
-            engine: EngineOptions {
-                layout: if seed % 4 == 2 { Layout::Mapped } else { Layout::Sparse },
-                ..EngineOptions::for_simulation()
-            },
+            engine: EngineOptions::for_simulation(),
             settings: Settings {
                 replace_delay: Duration::from_secs(rng.draw_item(&[2, 5, 600])),
                 ..Settings::default()

@@ -57,11 +57,9 @@ pub const MIN_WAL_BYTES: u64 = 1 << 20;
 #[serde(rename_all = "snake_case")]
 pub enum Layout {
     /// Sparse files for each replica: [`Engine`].
-    #[default]
     Sparse,
-    /// A few large files and a map: [`crate::MappedEngine`]. It makes first writes, trims and deletions
-    /// cheaper, and overwrites on a full disk. It is off by default until it has been reviewed and can
-    /// migrate a sparse directory; choose it to measure. See `journal/mapped-layout.md`.
+    /// A few large files and a map: [`crate::MappedEngine`].
+    #[default]
     Mapped,
 }
 

@@ -8,16 +8,16 @@ use std::{
     os::unix::fs::MetadataExt,
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     thread,
     time::Duration,
 };
 
 use bytes::Bytes;
-use qvol_core::BLOCK_SIZE;
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
 use rustix::{
-    fs::{AtFlags, FallocateFlags, Stat, StatVfs, fallocate, fstatfs, fstatvfs, statat},
+    fs::{FallocateFlags, Stat, StatVfs, fallocate, fstatfs, fstatvfs},
     io::{ReadWriteFlags, pread, pwritev2, retry_on_intr},
     process::{Resource, getrlimit},
 };
@@ -25,9 +25,13 @@ use rustix::{
 use super::{
     convert_error,
     directory::Directory,
+    ignore_missing, is_checkpoint_write,
     removal::{free_next_data, punch_durably},
 };
-use crate::{DiskError, DiskResult, FileId, Request, Response, SECTOR_SIZE};
+use crate::{
+    DATA_FILE_BLOCKS, DATA_FILE_COUNT, DiskError, DiskResult, FileId, Request, Response,
+    SECTOR_SIZE,
+};
 
 /// Linux's `IOV_MAX`.
 pub const MAX_IOVEC_COUNT: usize = 1024;
@@ -48,15 +52,10 @@ pub struct OpenFile {
     growth_lock: Mutex<()>,
     /// The value of [`Files::use_count`] at its last use.
     last_use: AtomicU64,
-    /// Whether it still had a link after its insertion into [`Files::open_files`].
-    was_linked: AtomicBool,
+    inode: u64,
 }
 
 impl OpenFile {
-    pub fn is_unlinked(&self) -> bool {
-        self.handle.metadata().is_ok_and(|metadata| metadata.nlink() == 0)
-    }
-
     pub fn get_length(&self) -> u64 {
         self.length.load(Ordering::Acquire)
     }
@@ -131,8 +130,6 @@ pub struct Files {
     capacity_limit: Option<u64>,
     /// The event loop takes this lock too, so it is never held during a system call.
     open_files: Mutex<HashMap<FileId, Arc<OpenFile>>>,
-    /// One entry for each running [`Self::remove`].
-    running_removals: Mutex<Vec<FileId>>,
     max_open_count: usize,
     use_count: AtomicU64,
 }
@@ -142,39 +139,25 @@ impl Files {
         // The rest is left to connections.
         let max_open_count =
             getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 4);
-        let (open_files, running_removals, use_count) = Default::default();
-        Self { directory, capacity_limit, open_files, running_removals, max_open_count, use_count }
+        let (open_files, use_count) = Default::default();
+        Self { directory, capacity_limit, open_files, max_open_count, use_count }
     }
 
     pub fn get_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
         lock(&self.open_files).get(&file).cloned().inspect(|open| self.record_use(open))
     }
 
-    /// Returns an open file that another process has unlinked. The reserve file holds no data.
-    pub fn find_unlinked_file(&self) -> Option<FileId> {
-        let open_files = lock(&self.open_files).clone();
-        (open_files.into_iter())
-            .find(|(file, open)| {
-                *file != FileId::Reserve && self.is_unlinked_externally(*file, open)
-            })
-            .map(|(file, _)| file)
-    }
-
-    /// The order of the checks matters: after its unlink, [`Self::remove`] is either still running,
-    /// or has taken the file out of `open_files`.
-    fn is_unlinked_externally(&self, file: FileId, open_file: &Arc<OpenFile>) -> bool {
-        open_file.was_linked.load(Ordering::Acquire)
-            && open_file.is_unlinked()
-            && !lock(&self.running_removals).contains(&file)
-            && lock(&self.open_files).get(&file).is_some_and(|it| Arc::ptr_eq(it, open_file))
-    }
-
-    /// Follows a sync. No checkpoint may drop WAL entries whose data is only in an unlinked file.
-    fn check_linked(&self, file: FileId, open_file: &Arc<OpenFile>) -> io::Result<()> {
-        if file.get_replica().is_some() && self.is_unlinked_externally(file, open_file) {
-            return Err(io::Error::other("the open file was deleted, replaced or moved"));
-        }
-        Ok(())
+    /// Returns an open mapped file whose name no longer leads to it. That takes no I/O while there is
+    /// none, because an open file keeps its dentry in memory.
+    pub fn find_moved_file(&self) -> Option<FileId> {
+        let inodes: Vec<_> = (lock(&self.open_files).iter())
+            .filter_map(|(file, open)| file.is_mapped().then_some((*file, open.inode)))
+            .collect();
+        let is_moved = |&(file, inode): &(FileId, u64)| {
+            let status = self.directory.read_status(file);
+            status.is_ok_and(|status| status.is_none_or(|status| status.st_ino != inode))
+        };
+        inodes.into_iter().find(is_moved).map(|(file, _)| file)
     }
 
     fn record_use(&self, open_file: &OpenFile) {
@@ -191,27 +174,21 @@ impl Files {
         open_files.remove(&file)
     }
 
-    pub fn read_format(&self) -> Option<u32> {
-        self.directory.read_format()
-    }
-
-    pub fn record_format(&self, version: u32) -> io::Result<()> {
-        self.directory.record_format(version)
-    }
-
     pub fn list_files(&self) -> io::Result<Vec<(FileId, Stat)>> {
         let mut files = Vec::new();
-        for name in self.directory.list_names()? {
-            if let Ok(file) = name.parse() {
-                let result = statat(&self.directory.handle, name, AtFlags::empty());
-                let status = ignore_missing(result.map_err(Into::into))?;
-                files.extend(status.map(|status| (file, status)));
-            }
+        for file in self.directory.list_files()? {
+            files.extend(self.directory.read_status(file)?.map(|status| (file, status)));
         }
         Ok(files)
     }
 
     pub fn execute(&self, request: Request) -> DiskResult {
+        // A checkpoint frees the WAL's copy of data, which must not be only in a file without a name.
+        if is_checkpoint_write(&request)
+            && let Some(file) = self.find_moved_file()
+        {
+            return Err(DiskError::Failed(format!("{file} was deleted, replaced or moved")));
+        }
         let (file, result) = match request {
             Request::Read { file, offset, mut buffer } => {
                 let result = self.open(file, false).and_then(|open| open.read(offset, &mut buffer));
@@ -227,16 +204,10 @@ impl Files {
                 (file, retry_allocation(write, || self.get_free_bytes()))
             }
             Request::Sync { file } => {
-                let sync = |open: &Arc<OpenFile>| {
-                    open.handle.sync_data().and_then(|()| self.check_linked(file, open))
-                };
-                (file, self.run_if_present(file, sync))
+                (file, self.run_if_present(file, |open| open.handle.sync_data()))
             }
             Request::GrowAndSync { file } => {
-                let result = self.open(file, true).and_then(|open| {
-                    let length = open.grow_and_sync()?;
-                    self.check_linked(file, &open).map(|()| length)
-                });
+                let result = self.open(file, true).and_then(|open| open.grow_and_sync());
                 return result.map(Response::Length).map_err(|error| convert_error(file, error));
             }
             Request::Punch { file, ranges } => {
@@ -290,23 +261,21 @@ impl Files {
         result
     }
 
-    fn open(&self, file: FileId, may_create: bool) -> io::Result<Arc<OpenFile>> {
+    pub fn open(&self, file: FileId, may_create: bool) -> io::Result<Arc<OpenFile>> {
         if let Some(open_file) = self.get_open_file(file) {
             return Ok(open_file);
         }
-        let handle = self.directory.open_file(&file.to_string(), may_create)?;
-        let length = handle.metadata()?.len();
-        if length == 0 {
+        let handle = self.directory.open_file(file, may_create)?;
+        let metadata = handle.metadata()?;
+        if metadata.len() == 0 {
             // This or a concurrent call created the file. No write may precede its durable name.
             self.directory.handle.sync_all()?;
         }
-        let (growth_lock, last_use, was_linked) = Default::default();
-        let new_file =
-            Arc::new(OpenFile { handle, length: length.into(), growth_lock, last_use, was_linked });
+        let (length, inode) = (metadata.len().into(), metadata.ino());
+        let (growth_lock, last_use) = Default::default();
+        let new_file = Arc::new(OpenFile { handle, length, growth_lock, last_use, inode });
         let open_file =
             lock(&self.open_files).entry(file).or_insert_with(|| new_file.clone()).clone();
-        // A concurrent removal may have ended before the insertion.
-        new_file.was_linked.store(!new_file.is_unlinked(), Ordering::Release);
         self.record_use(&open_file);
         while self.take_surplus_file().is_some() {}
         Ok(open_file)
@@ -372,12 +341,10 @@ impl Files {
     }
 
     fn remove(&self, file: FileId) -> io::Result<()> {
-        lock(&self.running_removals).push(file);
         let open_file = lock(&self.open_files).remove(&file);
-        let result = self.directory.remove_file(&file.to_string());
+        let result = self.directory.remove_file(file);
         // A concurrent request may have opened the file again before the unlink.
         let reopened_file = lock(&self.open_files).remove(&file);
-        lock(&self.running_removals).extract_if(.., |it| *it == file).next();
         ignore_missing(result)?;
         // Free the blocks here: the last reference to the file may be dropped by the event loop.
         open_file.or(reopened_file).map_or(Ok(()), |open_file| open_file.handle.set_len(0))
@@ -389,10 +356,12 @@ impl Files {
         let statistics = fstatvfs(&self.directory.handle)?;
         let mut capacity_bytes = statistics.f_blocks * statistics.f_frsize;
         let mut free_bytes = compute_free_bytes(&statistics);
-        if let Some(limit) = self.capacity_limit {
+        let max_bytes = u64::from(DATA_FILE_COUNT) * DATA_FILE_BLOCKS * BLOCK_BYTES;
+        let limit = self.capacity_limit.unwrap_or(u64::MAX).min(max_bytes);
+        if limit < capacity_bytes {
             let files = self.list_files()?;
             let block_count: u64 = files.iter().map(|(_, status)| status.st_blocks as u64).sum();
-            capacity_bytes = capacity_bytes.min(limit);
+            capacity_bytes = limit;
             free_bytes = free_bytes.min(limit.saturating_sub(block_count * STAT_BLOCK_BYTES));
         }
         Ok(Response::Space { capacity_bytes, free_bytes })
@@ -426,13 +395,6 @@ fn retry_allocation(
         thread::sleep(Duration::from_millis(1));
     }
     write()
-}
-
-fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
 }
 
 #[cfg(test)]

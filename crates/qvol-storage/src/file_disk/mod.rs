@@ -2,22 +2,22 @@
 
 mod directory;
 mod files;
+mod pin;
 mod removal;
 mod ring;
-mod unlink_watch;
 mod workers;
 
 use std::{
     collections::VecDeque,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd},
     path::Path,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
-pub use self::unlink_watch::UnlinkWatch;
+pub use self::pin::{MAPPED_DIRECTORY, pin_files, unpin_files};
 use self::{directory::Directory, files::Files, ring::Ring, workers::Workers};
 use crate::{Disk, DiskError, DiskResult, FileId, OpenError, Request};
 
@@ -73,8 +73,23 @@ impl FileDisk {
         Ok(Self { ring, workers, files, event_fd, completions: VecDeque::new() })
     }
 
-    pub fn create_unlink_watch(&self) -> UnlinkWatch {
-        UnlinkWatch::new(&self.files)
+    pub fn create_monitor(&self) -> FileMonitor {
+        FileMonitor(Arc::downgrade(&self.files))
+    }
+}
+
+/// Examines the names of an open [`FileDisk`]'s files, without keeping its directory locked.
+pub struct FileMonitor(Weak<Files>);
+
+impl FileMonitor {
+    /// Returns an open mapped file that was deleted, replaced or moved. Writes to it still succeed.
+    pub fn find_moved_file(&self) -> Option<FileId> {
+        self.0.upgrade()?.find_moved_file()
+    }
+
+    /// See [`pin_files`].
+    pub fn is_pinned(&self) -> bool {
+        self.0.upgrade().is_some_and(|it| pin::is_pinned(&it.directory.handle).unwrap_or(false))
     }
 }
 
@@ -93,8 +108,8 @@ impl AsRawFd for FileDisk {
 impl Disk for FileDisk {
     fn start(&mut self, tag: usize, request: Request) {
         let declined = match &mut self.ring {
-            Some(ring) => ring.start(tag, request, &self.files),
-            None => Some(request),
+            Some(ring) if !is_checkpoint_write(&request) => ring.start(tag, request, &self.files),
+            _ => Some(request),
         };
         if let Some(request) = declined {
             self.workers.start(tag, request);
@@ -133,17 +148,24 @@ impl Disk for FileDisk {
     }
 
     fn read_format(&mut self) -> Option<u32> {
-        self.files.read_format()
+        self.files.directory.read_format()
     }
 
     fn record_format(&mut self, version: u32) -> Result<(), DiskError> {
-        self.files.record_format(version).map_err(|error| convert_error("the format file", error))
+        let result = self.files.directory.record_format(version);
+        result.map_err(|error| convert_error("the directory's format", error))
     }
 
     fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {
         let files =
             self.files.list_files().map_err(|error| convert_error("the directory", error))?;
-        Ok(files.into_iter().map(|(file, status)| (file, status.st_size as u64)).collect())
+        let lengths = files.into_iter().map(|(file, status)| (file, status.st_size as u64));
+        let lengths = Vec::from_iter(lengths.filter(|(file, size)| *size > 0 || !file.is_mapped()));
+        // A file that is open stays readable if it is moved, and its move is noticed.
+        for (file, _) in lengths.iter().filter(|(file, _)| file.is_mapped()) {
+            self.files.open(*file, false).map_err(|error| convert_error(file, error))?;
+        }
+        Ok(lengths)
     }
 
     fn generate_salt(&mut self) -> Result<u64, DiskError> {
@@ -151,6 +173,18 @@ impl Disk for FileDisk {
         rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
             .map_err(|error| convert_error("getrandom", error.into()))?;
         Ok(u64::from_le_bytes(bytes))
+    }
+}
+
+/// [`Files::execute`] checks the files' names before such a write.
+fn is_checkpoint_write(request: &Request) -> bool {
+    matches!(request, Request::Write { file: FileId::Checkpoint(_), .. })
+}
+
+fn ignore_missing<T>(result: std::io::Result<T>) -> std::io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
     }
 }
 

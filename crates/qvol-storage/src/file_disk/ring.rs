@@ -32,7 +32,8 @@ struct Operation {
     tag: usize,
     request: Request,
     expected_length: usize,
-    open_file: Option<Arc<OpenFile>>,
+    /// Keeps the descriptor open.
+    _open_file: Option<Arc<OpenFile>>,
     iovecs: Vec<libc::iovec>,
     timeout: Option<Box<types::Timespec>>,
 }
@@ -76,7 +77,7 @@ impl Ring {
             tag,
             request,
             expected_length: 0,
-            open_file: file.clone(),
+            _open_file: file.clone(),
             iovecs,
             timeout,
         };
@@ -134,20 +135,13 @@ impl Ring {
     ) {
         self.post_completions();
         for entry in self.ring.completion() {
-            let Operation { tag, request, expected_length, open_file, .. } =
+            let Operation { tag, request, expected_length, .. } =
                 self.operations.remove(entry.user_data() as usize);
             let length = usize::try_from(entry.result())
                 .map_err(|_| Errno::from_raw_os_error(-entry.result()));
             let result = match (length, request) {
                 (Ok(length), Request::Read { buffer, .. }) if length == expected_length => {
                     Ok(Response::Data(buffer))
-                }
-                // A worker decides whether that is an error.
-                (Ok(_), request @ Request::Sync { .. })
-                    if open_file.as_deref().is_some_and(OpenFile::is_unlinked) =>
-                {
-                    workers.start(tag, request);
-                    continue;
                 }
                 (Ok(length), _) if length == expected_length => Ok(Response::Done),
                 (Err(Errno::NOSPC), request @ Request::Write { .. }) => {

@@ -26,7 +26,7 @@ use super::{
     write_back::WriteBack,
 };
 use crate::{
-    DiskError, DiskResult, FileId, MAPPED_FORMAT_VERSION, Request,
+    DiskResult, FileId, MAPPED_FORMAT_VERSION, Request,
     buffer::Arena,
     checkpoint_copies::CheckpointHeader,
     frame::FrameBuilder,
@@ -107,8 +107,8 @@ struct Running {
     queue: VecDeque<Request>,
     is_waiting_for_group: bool,
     has_failed: bool,
-    /// Set if the device caused that failure.
-    error: Option<String>,
+    /// The cause of that failure is not only a lack of space.
+    has_device_failed: bool,
     /// Damage that the checkpoint records, because it drops the evidence.
     damage: BTreeMap<ReplicaId, String>,
     space_pages: Vec<(u64, Bytes)>,
@@ -128,6 +128,7 @@ pub struct Checkpointer {
     closed: VecDeque<ClosedGeneration>,
     running: Option<Running>,
     retry_time: Duration,
+    /// They cause no damage: the WAL keeps what a checkpoint has not stored, however long that takes.
     pub failures: FailureStreak,
 }
 
@@ -214,7 +215,7 @@ impl Checkpointer {
             queue: VecDeque::new(),
             is_waiting_for_group: false,
             has_failed: false,
-            error: None,
+            has_device_failed: false,
             damage: BTreeMap::new(),
             space_pages: Vec::new(),
             frame: Vec::new(),
@@ -244,12 +245,8 @@ impl Checkpointer {
         }
         if running.in_flight_count == 0 && mem::take(&mut running.has_failed) {
             self.retry_time = now + RETRY_DELAY;
-            if let Some(reason) = running.error.take() {
-                let replicas = self.failures.record_log_failure(now, wal, &store.state);
-                store.report_defects(replicas, &reason);
-            } else {
-                // Otherwise two short bursts of errors on a full disk would count as one long outage.
-                self.failures = FailureStreak::default();
+            if mem::take(&mut running.has_device_failed) {
+                self.failures.record_failure(now);
             }
             match running.stage {
                 Stage::WritingBack(write_back) | Stage::SyncingData(write_back) => {
@@ -273,9 +270,7 @@ impl Checkpointer {
             (_, Err(error), _) => {
                 tracing::warn!(%error, "a request of the checkpoint failed");
                 running.has_failed = true;
-                if let DiskError::Failed(reason) = error {
-                    running.error = Some(reason);
-                }
+                running.has_device_failed |= error.is_device_failure();
             }
             (
                 CheckpointIo::Page { page, is_garbage },

@@ -112,11 +112,6 @@ impl Store {
         replica.and_modify(|replica| replica.has_lasting_io_error |= is_unreadable);
     }
 
-    /// Damages `replicas`.
-    pub fn report_defects(&mut self, replicas: Vec<ReplicaId>, reason: &str) {
-        self.defects.extend(replicas.into_iter().map(|id| (id, reason.into())));
-    }
-
     /// Damages all replicas.
     pub fn report_disk_defect(&mut self, reason: &str) {
         let replicas = self.state.replicas.iter().filter(|(_, replica)| replica.damage.is_none());

@@ -113,7 +113,8 @@ fn blocks_that_are_cut_off_a_real_file_are_corrupt() {
     harness.apply(FIRST, build_legacy_write(0..4, 1)).unwrap();
     harness.checkpoint();
     let (file, offset) = harness.locate_data(FIRST, 2, Side::A);
-    let path = directory.path().join(file.to_string());
+    let subdirectory = if file.is_mapped() { qvol_storage::MAPPED_DIRECTORY } else { "" };
+    let path = directory.path().join(subdirectory).join(file.to_string());
     std::fs::File::options().write(true).open(path).unwrap().set_len(offset).unwrap();
     assert_eq!(list_corrupt_blocks(&mut harness, 0..4), [2, 3]);
 }

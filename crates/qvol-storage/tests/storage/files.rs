@@ -20,7 +20,7 @@ pub fn create_directory() -> TempDir {
 }
 
 /// A dropped disk keeps its lock until its last request has finished. A node waits for that too.
-fn wait_for_disk(path: &Path, options: FileDiskOptions) -> FileDisk {
+pub fn wait_for_disk(path: &Path, options: FileDiskOptions) -> FileDisk {
     // That request can be a sync, on a disk that other tests keep busy.
     open_disk_with_retries(path, options, 60)
 }
@@ -121,41 +121,6 @@ fn no_completion_or_wakeup_is_lost_whether_or_not_the_caller_is_late() {
             let result = poll(&mut [PollFd::new(&disk, PollFlags::IN)], Some(&timeout));
             assert_ne!(result, Ok(0), "no wake-up after {completed_count} completions");
         }
-    }
-}
-
-#[test]
-fn sync_fails_only_if_another_process_has_unlinked_the_file() {
-    for backend in [Backend::Auto, Backend::Threads] {
-        let (directory, options) = (create_directory(), FileDiskOptions { backend, ..MAY_FORMAT });
-        let mut disk = FileDisk::open(directory.path(), options).unwrap();
-        let (mut watch, file) = (disk.create_unlink_watch(), FileId::Table(FIRST));
-        let mut count_failures = |requests: Vec<Request>| {
-            let (request_count, mut results) = (requests.len(), Vec::new());
-            requests.into_iter().enumerate().for_each(|(tag, request)| disk.start(tag, request));
-            while results.len() < request_count {
-                disk.wait_for_completion();
-                results.extend(iter::from_fn(|| disk.pop_completion()));
-            }
-            results.iter().filter(|(_, result)| result.is_err()).count()
-        };
-        let build_syncs = || vec![Request::Sync { file }, Request::GrowAndSync { file }];
-        for _ in 0..20 {
-            let requests = [build_syncs(), vec![Request::Remove { file }], build_syncs()];
-            assert_eq!(count_failures(requests.into_iter().flatten().collect()), 0);
-            assert!(!watch.scan_files());
-        }
-        assert_eq!(count_failures(vec![Request::Remove { file }]), 0);
-        assert_eq!(count_failures(build_syncs()), 0);
-
-        fs::remove_file(directory.path().join(file.to_string())).unwrap();
-        assert!(watch.poll_unlinked());
-        // A repeated sync must fail too.
-        assert_eq!([count_failures(build_syncs()), count_failures(build_syncs())], [2, 2]);
-
-        assert_eq!(count_failures(vec![Request::Remove { file }]), 0);
-        assert_eq!(count_failures(build_syncs()), 0);
-        assert!(!watch.poll_unlinked());
     }
 }
 

@@ -237,13 +237,13 @@ fn checkpoint_that_keeps_failing_damages_all_replicas() {
 }
 
 #[test]
-fn wal_outage_of_under_10_minutes_only_makes_the_waiting_replicas_unwritable() {
+fn wal_outage_of_any_length_only_makes_the_waiting_replicas_unwritable() {
     let mut harness = create_checkpointed();
     harness.get_disk_mut().fail_next_writes(u32::MAX);
     harness.append_entry(FIRST, build_entry(2, build_write(0..1, 2))).unwrap();
     harness.commit_entries(FIRST, 2);
     harness.request_sync();
-    for (seconds, expected) in [(9, false), (2, true), (584, true)] {
+    for (seconds, expected) in [(9, false), (2, true), (3600, true)] {
         harness.run_for(Duration::from_secs(seconds));
         assert_eq!([FIRST, SECOND].map(|id| harness.is_unwritable(id)), [expected, false]);
     }
@@ -270,13 +270,44 @@ fn write_outage_that_starts_before_a_write_back_damages_nothing() {
 }
 
 #[test]
-fn wal_that_keeps_failing_damages_all_replicas() {
-    let mut harness = create_checkpointed();
-    // Over 10 minutes, at one write each 100 ms.
-    harness.get_disk_mut().fail_next_writes(6200);
-    harness.write(FIRST, 0..1, 2);
-    harness.sync();
-    assert_damage(harness, &[FIRST, SECOND]);
+fn write_back_that_keeps_failing_loses_nothing_and_only_makes_replicas_unwritable() {
+    LAYOUT.set(Layout::Mapped);
+    let files = [FileId::Data(0), FileId::Space, FileId::Checkpoint(0), FileId::Checkpoint(1)];
+    for (file, restarts) in files.into_iter().flat_map(|file| [(file, false), (file, true)]) {
+        let (mut disk, is_failing) = (create_checkpointed().engine.into_disk(), Cell::new(false));
+        let filter = |request: &Request| {
+            let is_write = matches!(request, Request::Write { .. } | Request::Sync { .. });
+            fail_if(is_failing.get() && is_write && request.get_file() == Some(file))
+        };
+        let options = EngineOptions::for_simulation();
+        let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+        let list_states =
+            |harness: &Harness<_>| [FIRST, SECOND].map(|id| harness.is_unwritable(id));
+        is_failing.set(true);
+        harness.write(FIRST, 0..64, 2);
+        harness.run_for(Duration::from_secs(8));
+        assert_eq!(list_states(&harness), [false, false], "with {file}");
+        harness.write(FIRST, 64..65, 2);
+        harness.run_for(Duration::from_secs(900));
+        assert!(harness.is_write_back_failing(), "with {file}");
+        assert_eq!(list_states(&harness), [true, false], "with {file}");
+        while harness.has_credit() {
+            harness.write(FIRST, 64..65, 2);
+        }
+        assert_eq!(list_states(&harness), [true, true], "with {file}");
+        [0..64, 64..65].into_iter().for_each(|blocks| harness.assert_data(FIRST, blocks, 2));
+        if !restarts {
+            is_failing.set(false);
+            harness.checkpoint();
+            assert_eq!(list_states(&harness), [false, false], "with {file}");
+        }
+        assert_eq!(harness.damaged, []);
+        drop(harness);
+        disk.lose_power();
+        let mut harness = assert_damage(Harness::open(disk, options), &[]);
+        [0..64, 64..65].into_iter().for_each(|blocks| harness.assert_data(FIRST, blocks, 2));
+        harness.assert_data(SECOND, 0..4, 1);
+    }
 }
 
 #[test]
@@ -342,8 +373,7 @@ repeat_on_mapped_layout! {
     failed_sync_of_the_table_does_not_bring_back_a_discarded_page,
     failed_punch_damages_nothing,
     short_bursts_of_errors_on_a_disk_that_stays_full_damage_nothing,
-    wal_outage_of_under_10_minutes_only_makes_the_waiting_replicas_unwritable,
+    wal_outage_of_any_length_only_makes_the_waiting_replicas_unwritable,
     write_outage_that_starts_before_a_write_back_damages_nothing,
-    wal_that_keeps_failing_damages_all_replicas,
     failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable,
 }

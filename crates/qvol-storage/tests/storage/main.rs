@@ -12,6 +12,7 @@ mod io_errors;
 mod isolation;
 mod last_copies;
 mod mapped_damage;
+mod mapped_files;
 mod mapped_space;
 mod old_files;
 mod open;

@@ -227,19 +227,6 @@ fn loss_of_both_checkpoints_leaves_an_empty_disk() {
 }
 
 #[test]
-fn data_file_that_stays_unwritable_damages_all_replicas() {
-    let mut disk = create_with_two_levels().engine.into_disk();
-    let filter = |request: &Request| fail_if(matches!(request, Request::Write { file: DATA, .. }));
-    let mut harness =
-        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
-    harness.write(FIRST, 0..1, 3);
-    harness.run_for(Duration::from_secs(12));
-    assert_eq!(harness.damaged, []);
-    harness.run_for(Duration::from_secs(3));
-    assert_eq!(harness.damaged, [FIRST, SECOND]);
-}
-
-#[test]
 fn unreadable_leaf_stalls_other_replicas_for_under_2_s() {
     let mut harness = create_with_two_levels().restart(|_| {});
     let (file, offset) = harness.locate_page(FIRST, 0);

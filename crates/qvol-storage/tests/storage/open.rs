@@ -56,12 +56,15 @@ fn file_of_another_user_fails_the_start_and_damages_nothing() {
         set_capabilities(None, sets).unwrap();
         FileDisk::open(directory.path(), MAY_FORMAT).err()
     };
-    for entry in fs::read_dir(directory.path()).unwrap() {
+    let subdirectory = directory.path().join(qvol_storage::MAPPED_DIRECTORY);
+    for entry in [directory.path(), &subdirectory].into_iter().flat_map(fs::read_dir).flatten() {
         let path = entry.unwrap().path();
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o400)).unwrap();
+        let permissions = fs::metadata(&path).unwrap().permissions();
+        let mode = if path.is_dir() { 0 } else { 0o400 };
+        fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
         let error = std::thread::scope(|scope| scope.spawn(open_without_privileges).join());
         assert!(matches!(error, Ok(Some(OpenError::PermissionDenied(denied))) if denied == path));
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+        fs::set_permissions(&path, permissions).unwrap();
     }
     open_harness(directory.path(), MAY_FORMAT).assert_data(FIRST, 0..4, 1);
 }

@@ -11,6 +11,7 @@ pub mod host;
 pub mod init;
 pub mod join;
 pub mod node;
+pub mod pin;
 mod rotation;
 pub mod status;
 pub mod top;

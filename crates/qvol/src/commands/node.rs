@@ -98,7 +98,7 @@ impl NodeArgs {
         let directory = DataDirectory { config: host.clone(), cluster, may_format };
         let marker = MarkerOptions {
             directory: host.state_directory.join(&identity.name),
-            wal_path: host.data_directory.join("wal"),
+            wal_path: host.data_directory.join(qvol_storage::MAPPED_DIRECTORY).join("wal"),
         };
         process.get_shards().start_shard(Slot::default(), directory, Some(marker), on_start)?;
 

@@ -137,15 +137,23 @@ fn format_hosts(status: &StatusReport) -> String {
     ]);
     let free_bytes = status.hosts.iter().filter_map(|host| host.free_bytes).sum();
     let capacity_bytes = status.hosts.iter().filter_map(|host| host.capacity_bytes).sum();
-    let text =
+    let mut text =
         format!("{counts}; {} of {} free", format_size(free_bytes), format_size(capacity_bytes));
-    let disks = status.hosts.iter().filter_map(|host| host.disk);
-    match disks.filter(|disk| disk.marker == MarkerState::SameFileSystem).count() {
-        0 => text,
-        count => format!(
-            "{text}\n         {count} with `state_directory` on the data disk, whose rollback it cannot reveal"
+    let disks = || status.hosts.iter().filter_map(|host| host.disk);
+    let notes = [
+        (
+            disks().filter(|disk| disk.marker == MarkerState::SameFileSystem).count(),
+            "with `state_directory` on the data disk, whose rollback it cannot reveal",
         ),
+        (
+            disks().filter(|disk| disk.is_available && !disk.is_pinned).count(),
+            "with an unpinned disk, which an `mv` or `rm` can damage; run `qvol pin` there as root",
+        ),
+    ];
+    for (count, note) in notes.into_iter().filter(|(count, _)| *count > 0) {
+        text += &format!("\n         {count} {note}");
     }
+    text
 }
 
 fn format_resyncs(status: &StatusReport) -> String {

@@ -38,7 +38,7 @@ pub struct NodeConfig {
     pub nbd_listen: Option<SocketAddr>,
     /// TCP clients in these networks need no certificate.
     pub nbd_allowed_networks: Vec<IpNet>,
-    /// Of a new data directory. See [`Layout::Mapped`] for what that gains, and why it is off.
+    /// Of a new data directory.
     pub storage_layout: Layout,
     pub wal_size: Size,
     pub table_cache_size: Size,

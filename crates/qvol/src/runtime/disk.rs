@@ -7,8 +7,8 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use qvol_core::ClusterId;
-use qvol_node::{DiskOpenError, DiskOpener, UnlinkCheck};
-use qvol_storage::{AnyEngine, DiskError, FileDisk, OpenError};
+use qvol_node::{DiskOpenError, DiskOpener, FileCheck, FileState};
+use qvol_storage::{AnyEngine, DiskError, FileDisk, MAPPED_DIRECTORY, OpenError, unpin_files};
 use qvol_transport::{credentials::Identity, durable_files};
 use rustix::io::Errno;
 
@@ -49,11 +49,13 @@ impl DiskOpener for DataDirectory {
         Ok((engine, Some(descriptor)))
     }
 
-    fn create_unlink_check(engine: &Self::Storage) -> UnlinkCheck {
-        let mut watch = engine.get_disk().create_unlink_watch();
-        Box::new(
-            move |must_scan| if must_scan { watch.scan_files() } else { watch.poll_unlinked() },
-        )
+    fn create_file_check(engine: &Self::Storage) -> FileCheck {
+        let monitor = engine.get_disk().create_monitor();
+        Box::new(move || match monitor.find_moved_file() {
+            Some(file) => FileState::Moved(file.to_string()),
+            None if monitor.is_pinned() => FileState::Pinned,
+            None => FileState::Unpinned,
+        })
     }
 }
 
@@ -131,6 +133,11 @@ fn open_storage(
 /// Formats an empty data directory for the service's user, and only checks one that holds data.
 /// Also gives that user the directory of the markers, which root may have copied.
 pub fn format_if_empty(config: &NodeConfig, identity: &Identity) -> anyhow::Result<()> {
+    // The owner of a pinned directory cannot change. The service's next start pins it again.
+    if rustix::process::geteuid().is_root() && config.data_directory.join(MAPPED_DIRECTORY).exists()
+    {
+        unpin_files(&config.data_directory)?;
+    }
     // Its lock keeps a restarting service out until the files are the service's.
     let _engine = open_storage(config, identity.cluster, true)?;
     files::chown_to_service_user(&config.data_directory)?;

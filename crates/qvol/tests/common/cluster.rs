@@ -75,6 +75,11 @@ pub struct NodeInfo {
 }
 
 impl NodeInfo {
+    /// Returns the path of `wal`, `data-0` or another file of the storage engine.
+    pub fn get_storage_path(&self, name: &str) -> PathBuf {
+        self.data_dir.join(qvol_storage::MAPPED_DIRECTORY).join(name)
+    }
+
     pub fn read_log(&self) -> String {
         fs::read_to_string(&self.log_file).unwrap()
     }

@@ -3,6 +3,7 @@
 
 mod cluster;
 mod commands;
+mod damage;
 mod process;
 
 use std::{
@@ -12,7 +13,7 @@ use std::{
 
 pub use qvol_testing::report_skipped;
 
-pub use self::{cluster::*, commands::*, process::*};
+pub use self::{cluster::*, commands::*, damage::*, process::*};
 
 /// Bounds a wait for something that must happen. It is not a speed requirement.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(90);

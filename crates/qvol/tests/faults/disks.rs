@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    path::Path,
     process::Command,
     time::Duration,
 };
@@ -23,25 +23,15 @@ fn copy_directory(from: &Path, to: &Path) {
     run_command(Command::new("cp").args(["-a", "--sparse=always"]).arg(from).arg(to));
 }
 
-fn list_files(directory: &Path, name_part: &str) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    let is_match = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().contains(name_part);
-    let paths: Vec<_> = paths.filter(is_match).collect();
-    assert!(!paths.is_empty(), "no {name_part} file in {}", directory.display());
-    paths
-}
-
-/// Changes one byte in every `stride` of the first 16 MiB of each file whose name has `name_part`.
-fn damage_files(directory: &Path, name_part: &str, stride: usize) {
-    for path in list_files(directory, name_part) {
-        let file = File::options().read(true).write(true).open(path).unwrap();
-        for offset in (20..file.metadata().unwrap().len().min(16 << 20)).step_by(stride) {
-            let mut byte = [0];
-            file.read_exact_at(&mut byte, offset).unwrap();
-            file.write_all_at(&[byte[0].wrapping_add(1)], offset).unwrap();
-        }
-        file.sync_all().unwrap();
+/// Changes one byte in every `stride` of the first 16 MiB of the file.
+fn damage_file(path: &Path, stride: usize) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    for offset in (20..file.metadata().unwrap().len().min(16 << 20)).step_by(stride) {
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0].wrapping_add(1)], offset).unwrap();
     }
+    file.sync_all().unwrap();
 }
 
 fn build_uniform_options() -> LoadOptions {
@@ -134,35 +124,36 @@ fn copy_of_another_nodes_disk_does_not_vote_and_is_replaced() {
 #[test]
 fn damaged_checkpoints_do_not_vote() {
     run_damaged_majority(3, Damage::Disqualifying, |_, directory, _| {
-        damage_files(directory, "checkpoint", 512)
+        (0..2)
+            .for_each(|copy| damage_file(&directory.join(format!("mapped/checkpoint-{copy}")), 512))
     });
 }
 
 #[test]
 fn missing_wal_does_not_vote() {
     run_damaged_majority(3, Damage::Disqualifying, |_, directory, _| {
-        fs::remove_file(directory.join("wal")).unwrap()
+        fs::remove_file(directory.join("mapped/wal")).unwrap()
     });
 }
 
 #[test]
 fn damaged_wal_loses_no_write() {
     run_damaged_majority(3, Damage::Partial, |_, directory, _| {
-        damage_files(directory, "wal", 256 << 10)
+        damage_file(&directory.join("mapped/wal"), 256 << 10)
     });
 }
 
 #[test]
-fn damaged_block_table_loses_no_write() {
+fn damaged_map_loses_no_write() {
     run_damaged_majority(3, Damage::Partial, |_, directory, _| {
-        damage_files(directory, ".table", 1024)
+        damage_map_pages(&directory.join("mapped/data-0"), |_| true)
     });
 }
 
 #[test]
 fn damaged_catalog_cache_loses_no_write() {
     run_damaged_majority(3, Damage::Partial, |scenario, _, _| {
-        damage_files(&scenario.get_cache_directory("node2"), "catalog", 16)
+        damage_file(&scenario.get_cache_directory("node2").join("catalog"), 16)
     });
 }
 
@@ -176,7 +167,10 @@ fn one_damaged_replica_does_not_keep_a_node_from_serving_its_others() {
     let writers = scenario.start_writers(&scenario.list_node_uris("node4"));
     assert_serving_for(&writers, Duration::from_secs(2));
     scenario.control_nodes("kill", &["node1", "node2"]);
-    fs::remove_file(&list_files(&scenario.get_node("node2").data_dir, ".table")[0]).unwrap();
+    let mut first_replica = None;
+    damage_map_pages(&scenario.get_node("node2").get_storage_path("data-0"), |replica| {
+        *first_replica.get_or_insert(replica) == replica
+    });
     scenario.control_nodes("start", &["node2"]);
     wait_until("one volume is writable and the other is not", || {
         writers.finish_phase().unwrap();
@@ -208,7 +202,7 @@ fn replica_whose_disk_returns_errors_is_replaced() {
 
 #[test]
 fn bit_rot_is_repaired_on_read_and_by_scrub_and_never_served() {
-    // Nearly all blocks have left so small a WAL for the block files.
+    // Nearly all blocks have left so small a WAL for the data file.
     let scenario = Scenario::start(ScenarioOptions {
         node_count: 3,
         settings: &["wal_size=1MiB"],
@@ -222,9 +216,9 @@ fn bit_rot_is_repaired_on_read_and_by_scrub_and_never_served() {
     scenario.wait_until_all_healthy();
     let damage_replicas = |nodes: &[&str]| {
         scenario.control_nodes("kill", nodes);
-        nodes
-            .iter()
-            .for_each(|node| damage_files(&scenario.get_node(node).data_dir, ".blocks", 8192));
+        for node in nodes {
+            damage_data_blocks(&scenario.get_node(node).get_storage_path("data-0"));
+        }
         scenario.control_nodes("start", nodes);
         scenario.wait_until_all_healthy();
     };

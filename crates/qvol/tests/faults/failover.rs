@@ -36,15 +36,6 @@ fn writes_survive_a_controller_crash_and_the_loss_of_each_replica_in_turn() {
     kill_each_replica_in_turn(&Scenario::start(ScenarioOptions::default()));
 }
 
-#[test]
-fn replicas_in_the_mapped_layout_serve_beside_one_in_sparse_files() {
-    let settings = &["node1.storage_layout=mapped", "node2.storage_layout=mapped"];
-    let scenario = Scenario::start(ScenarioOptions { settings, ..ScenarioOptions::default() });
-    kill_each_replica_in_turn(&scenario);
-    let has_data_file = |node| scenario.get_node(node).data_dir.join("data-0").exists();
-    assert_eq!(REPLICA_NODES.map(has_data_file), [true, true, false]);
-}
-
 fn kill_each_replica_in_turn(scenario: &Scenario) {
     let writers = scenario.start_writers(&scenario.list_node_uris("node4"));
     for replica in REPLICA_NODES {

@@ -107,7 +107,7 @@ fn run_damaged_last_batch(choose_offset: fn(&[u8]) -> usize) {
     cluster.control_nodes("pause", &["node2"]);
     cluster.control_nodes("kill", &["node1"]);
 
-    let path = node.data_dir.join("wal");
+    let path = node.get_storage_path("wal");
     let wal = fs::read(&path).unwrap();
     let offset = choose_offset(&wal[..find_new_value(&wal).unwrap()]);
     let file = File::options().write(true).open(path).unwrap();
@@ -180,32 +180,23 @@ fn rollback_that_is_found_late_keeps_the_volume_serving_and_every_copy() {
     assert!(has_new_value_on_node2(&cluster));
 }
 
-fn list_files_of_node2(cluster: &TestCluster, name_part: &str) -> Vec<PathBuf> {
-    let entries = fs::read_dir(cluster.get_node("node2").data_dir).unwrap().map(Result::unwrap);
-    let matches = entries.filter(|entry| entry.file_name().to_str().unwrap().contains(name_part));
-    matches.map(|entry| entry.path()).collect()
-}
-
 fn has_new_value_on_node2(cluster: &TestCluster) -> bool {
-    let paths = list_files_of_node2(cluster, ".blocks");
-    paths.iter().any(|path| find_new_value(&fs::read(path).unwrap()).is_some())
+    let path = cluster.get_node("node2").get_storage_path("data-0");
+    find_new_value(&fs::read(path).unwrap()).is_some()
 }
 
 #[test]
-fn diverged_replica_is_kept_although_its_table_is_missing() {
+fn diverged_replica_is_kept_although_its_map_is_damaged() {
     let cluster = start_cluster("3");
     let (marker_path, old_marker) = read_marker(&cluster, "node1");
     cluster.control_nodes("kill", &["node3"]);
     let backup = Backup::create(&cluster, "node1");
     write_block(&cluster, "node2", 0, NEW_VALUE);
-    // The table follows the blocks, and a stop does not wait for it.
-    wait_until("node2 has written the block back", || {
-        has_new_value_on_node2(&cluster) && !list_files_of_node2(&cluster, ".table").is_empty()
-    });
+    wait_until("node2 has written the block back", || has_new_value_on_node2(&cluster));
+    // The checkpoint follows the blocks, and a stop does not wait for it.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     cluster.control_nodes("stop", &["node2"]);
-    let tables = list_files_of_node2(&cluster, ".table");
-    assert_eq!(tables.len(), 1);
-    fs::remove_file(&tables[0]).unwrap();
+    damage_map_pages(&cluster.get_node("node2").get_storage_path("data-0"), |_| true);
     backup.restore(&cluster);
     fs::write(marker_path, old_marker).unwrap();
     cluster.control_nodes("start", &["node1", "node3"]);

@@ -25,7 +25,7 @@ def wal_size_change_under_load():
         time.sleep(2)
     time.sleep(5)
     sizes = [
-        (node.data_directory / "wal").stat().st_size // MIB
+        (node.mapped_directory / "wal").stat().st_size // MIB
         for node in cluster.nodes.values()
     ]
     check_promise(

@@ -65,7 +65,7 @@ def move_of_three_data_directories():
         cluster.retry_cli(f"host ok-to-stop {name}")
         host.run_shell(read_documented_command("stop"))
         time.sleep(2)
-        host.run_shell("mv /var/lib/qvol/* /new")
+        host.run_shell("qvol unpin; mv /var/lib/qvol/* /new")
         host.run_shell(
             r"""sed -i '/^\[node\]/a data_directory = "/new"' /etc/qvol/qvol.toml"""
         )

@@ -34,7 +34,9 @@ def disk_mounted_late():
     host.boot_system()
     time.sleep(5)
     host.insert_disk()
-    host.run_shell("systemctl start var-lib-qvol.mount && test -e /var/lib/qvol/wal")
+    host.run_shell(
+        "systemctl start var-lib-qvol.mount && test -e /var/lib/qvol/mapped/wal"
+    )
     mount_time = time.monotonic()
     wait_until(lambda: guest.get_current_wait() < 1, 45)
     guest.check_service(mount_time, 10)

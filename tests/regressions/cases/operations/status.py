@@ -94,7 +94,7 @@ def idle_disk_with_failed_writes():
     cluster.create_volume()
     cluster.write_block("node1")
     time.sleep(20)
-    paths = list(cluster.nodes["node3"].data_directory.iterdir())
+    paths = cluster.list_files("node3")
     run_command("chattr", "+i", *paths)
     kinds = wait_until(cluster.list_problem_kinds, 25, 2)
     run_command("chattr", "-i", *paths)

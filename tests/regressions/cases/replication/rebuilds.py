@@ -5,8 +5,9 @@ import os
 import signal
 import time
 
-from harness.blocks import MIB, build_blocks, overwrite_file
+from harness.blocks import BLOCK_SIZE, MIB, build_blocks, overwrite_file
 from harness.dev_cluster import DevCluster
+from harness.mapped_files import locate_address, read_maps
 from harness.nbd_client import WRITE
 from harness.processes import start_process, start_thread
 from harness.routed_cluster import RoutedCluster
@@ -124,8 +125,10 @@ def corrupt_source():
         [(WRITE, index * MIB, os.urandom(MIB)) for index in range(128)], 1
     )
     time.sleep(15)
-    for path in cluster.list_block_files("node2"):
-        overwrite_file(path, 0, b"\xff" * min(path.stat().st_size, 128 * MIB))
+    directory = cluster.nodes["node2"].data_directory
+    for run in read_maps(directory)[0].runs:
+        data = b"\xff" * run.block_count * BLOCK_SIZE
+        overwrite_file(*locate_address(directory, run.address), data)
     cluster.kill_nodes("node3")
     cluster.run_cli("host drain node3 --no-wait")
     check_replacement(cluster, 90)

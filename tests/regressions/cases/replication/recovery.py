@@ -3,7 +3,7 @@
 import os
 import time
 
-from harness.blocks import BLOCK_SIZE, KIB, MIB, flip_bit, overwrite_file, read_file
+from harness.blocks import BLOCK_SIZE, KIB, MIB, overwrite_file, read_file
 from harness.deployment import Deployment
 from harness.dev_cluster import DevCluster
 from harness.nbd_client import READ, WRITE, NbdClient
@@ -40,27 +40,13 @@ def recover_from_stale_copy():
     )
 
 
-def find_first_leaf(path):
-    """Returns the offset of the newest leaf for block 0 in a data file (docs/mapped-layout.md)."""
-    leaves = []
-    with open(path, "rb") as file:
-        while page := file.read(BLOCK_SIZE):
-            if page.startswith(b"qmap") and page[24] == 0 and not any(page[32:36]):
-                leaves.append(
-                    (int.from_bytes(page[4:8], "little"), file.tell() - BLOCK_SIZE)
-                )
-    return max(leaves)[1]
-
-
-@register_case("sparse", "mapped")
-def bad_metadata_after_recover(layout):
-    """The source had lost its WAL. Once three replicas are healthy, one bit of its table or map flips."""
-    cluster = DevCluster(5, {"wal_size": "16MiB", "storage_layout": layout})
+@register_case()
+def bad_metadata_after_recover():
+    """The source had lost its WAL. Once three replicas are healthy, one bit of its map flips."""
+    cluster = DevCluster(5, {"wal_size": "16MiB"})
     cluster.create_volume()
-    data = b"d" * (64 * KIB if layout == "mapped" else BLOCK_SIZE)
-    offsets = range(
-        0, (400 if layout == "mapped" else 16) * 2 * len(data), 2 * len(data)
-    )
+    data = b"d" * 64 * KIB
+    offsets = range(0, 400 * 2 * len(data), 2 * len(data))
 
     def count_bad_reads():
         """Each read also covers blocks that were never written."""
@@ -74,19 +60,12 @@ def bad_metadata_after_recover(layout):
         client.complete_requests([(WRITE, offset, data) for offset in offsets], 1)
     time.sleep(6)
     cluster.kill_nodes("node1", "node2", "node3")
-    directory = cluster.nodes["node1"].data_directory
-    os.truncate(directory / "wal", 0)
+    os.truncate(cluster.nodes["node1"].mapped_directory / "wal", 0)
     cluster.start_nodes("node1")
     cluster.retry_cli("volume recover disk --from node1 --yes")
     assert count_bad_reads() == 0
     time.sleep(15)  # An idle node drops its caches after 10 s.
-    if layout == "mapped":
-        flip_bit(directory / "data-0", find_first_leaf(directory / "data-0"))
-    else:
-        cluster.stop_nodes("node1")
-        flip_bit(*directory.glob("*.table"), 0)
-        cluster.start_nodes("node1")
-        time.sleep(3)
+    cluster.corrupt_leaf("node1")
     cluster.try_cli("volume scrub disk")
     time.sleep(30)
     bad_count = count_bad_reads()
@@ -116,22 +95,21 @@ def recover_after_writer_behind_frontend():
 
 @register_case("first_sector", "last_sector")
 def recover_from_unnoticed_bad_table(location):
-    """Only the recovery's copy reads the bad sector. The last one reaches past the volume's end."""
+    """Only the recovery's copy reads the bad leaf. The last one reaches past the volume's end."""
     cluster = DevCluster(5, {"wal_size": "8MiB"})
     cluster.create_volume(size="32772KiB")
     cluster.fill_volume("node1", 32)
     with cluster.connect_client() as client:
-        client.write_block(1000)
+        client.write_block(4000)
         client.write_block(32 * 256)
     time.sleep(5)
     cluster.stop_nodes("node1")
-    (table,) = cluster.nodes["node1"].data_directory.glob("*.table")
-    flip_bit(table, 7 + BLOCK_SIZE * (32 if location == "last_sector" else 0))
+    cluster.corrupt_leaf("node1", 32 * 256 if location == "last_sector" else 0)
     cluster.kill_nodes("node2", "node3")
     cluster.start_nodes("node1")
     time.sleep(3)
     result = cluster.try_cli("volume recover disk --yes", timeout=150)
-    outcome = cluster.try_read_label("node1", timeout=15, index=1000)
+    outcome = cluster.try_read_label("node1", timeout=15, index=4000)
     check_promise(
         result.returncode == 0 and outcome == "data",
         f"`recover` says {result.text!r}, and a read of an intact block gave {outcome}",
@@ -158,7 +136,7 @@ def recover_without_room_for_a_copy():
 
 @register_case("file", "page")
 def old_table_after_recovery(variant):
-    """An intact copy is recovered to two voters. Its table then reverts."""
+    """An intact copy is recovered to two voters. Its map then reverts."""
     cluster = DevCluster(4, {"wal_size": "8MiB"})
     cluster.create_volume()
 
@@ -168,8 +146,8 @@ def old_table_after_recovery(variant):
         time.sleep(2)
 
     store_block(0)
-    (table,) = cluster.nodes["node1"].data_directory.glob("*.table")
-    old_page = read_file(table)[:BLOCK_SIZE]
+    path, offset = cluster.find_leaf("node1")
+    old_content = read_file(path)
     store_block(1)
     cluster.kill_nodes("node2", "node3")
     cluster.retry_cli("volume recover disk --yes")
@@ -179,9 +157,10 @@ def old_table_after_recovery(variant):
     time.sleep(4)
     cluster.stop_nodes("node1")
     if variant == "file":
-        table.write_bytes(old_page)
+        path.write_bytes(old_content)
     else:
-        overwrite_file(table, 0, old_page)
+        old_page = old_content[offset : offset + BLOCK_SIZE]
+        overwrite_file(*cluster.find_leaf("node1"), old_page)
     cluster.start_nodes("node1")
     labels = [cluster.try_read_label("node1", timeout=5, index=1) for _ in range(3)]
     check_promise("zeroes" not in labels, f"three reads of block 1 gave {labels}")

@@ -165,7 +165,7 @@ def start_majority_with_damaged_tail():
     cluster.kill_nodes("node1", "node3")
     flip_bit(
         *find_content(
-            [cluster.nodes["node1"].data_directory / "wal"], encode_label("tail", 0)
+            [cluster.nodes["node1"].mapped_directory / "wal"], encode_label("tail", 0)
         )
     )
     cluster.start_nodes("node1", "node2")
@@ -219,7 +219,7 @@ def crash_in_joint_step():
         cluster.signal_nodes(signal.SIGSTOP, "node1")
         cluster.signal_nodes(signal.SIGCONT, "node2", "node3")
         time.sleep(0.04)
-        wal = read_file(cluster.nodes["node2"].data_directory / "wal")
+        wal = read_file(cluster.nodes["node2"].mapped_directory / "wal")
         return b'"next_voters":[{' in b"".join(
             wal[offset : offset + 496] for offset in range(0, 2 * MIB, 512)
         )

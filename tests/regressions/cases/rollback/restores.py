@@ -131,7 +131,7 @@ def exact_copy_joined_by_root():
     host.run_shell(
         "systemctl disable --now qvol.socket qvol; cp -r /disk /tmp/data; cp -r /var/lib/qvol-state /tmp/state"
     )
-    host.run_shell("rm -r /disk/* /var/lib/qvol-state/* /etc/qvol")
+    host.run_shell("qvol unpin; rm -r /disk/* /var/lib/qvol-state/* /etc/qvol")
     host.run_shell(
         "cp -r /tmp/data/* /var/lib/qvol; cp -r /tmp/state/* /var/lib/qvol-state"
     )

@@ -32,21 +32,15 @@ def write_volume(cluster, volume, label, barrier):
         client.complete_requests(reversed(requests))
 
 
-@register_case("sigterm", "random_time", "mapped", core_count=4, needs_disk=True)
+@register_case("sigterm", "random_time", "sigkill", core_count=4, needs_disk=True)
 def signal_during_checkpoint(variant):
     """Four guests write 60 KiB at depth 64. node1 gets a signal when its checkpoint changes."""
     wal_size = "256MiB" if variant == "random_time" else "32MiB"
-    cluster = DevCluster(
-        3,
-        {
-            "wal_size": wal_size,
-            "storage_layout": "mapped" if variant == "mapped" else "sparse",
-        },
-    )
+    cluster = DevCluster(3, {"wal_size": wal_size})
     volumes = [f"volume{index}" for index in range(4)]
     for volume in volumes:
         cluster.create_volume(volume, size="64MiB")
-    path = cluster.nodes["node1"].data_directory / "checkpoint-0"
+    path = cluster.nodes["node1"].mapped_directory / "checkpoint-0"
     deadline, signal_count = time.monotonic() + 100, 0
     while time.monotonic() < deadline:
         signal_count += 1
@@ -66,7 +60,7 @@ def signal_during_checkpoint(variant):
                 lambda old=modification_time: path.stat().st_mtime_ns != old, 10, 0.0002
             )
         cluster.stop_nodes(
-            "node1", number=signal.SIGKILL if variant == "mapped" else signal.SIGTERM
+            "node1", number=signal.SIGKILL if variant == "sigkill" else signal.SIGTERM
         )
         for writer in writers:
             writer.join(60)
@@ -106,7 +100,7 @@ def cut_power_during_checkpoint():
     write_blocks("first", range(6000), 48)
     write_blocks("second", range(1), 1)
     time.sleep(5)
-    path = disk.mount_point / "checkpoint-0"
+    path = cluster.nodes["node1"].mapped_directory / "checkpoint-0"
     # The first data block follows one to three pages of metadata.
     for offset in range(
         BLOCK_SIZE, min(4 * BLOCK_SIZE, path.stat().st_size), BLOCK_SIZE

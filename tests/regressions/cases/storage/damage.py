@@ -93,7 +93,10 @@ def unreadable_wal():
     scenario.write_blocks("new", 8, 0.5)
     scenario.cluster.kill_nodes("node1")
     disk = scenario.cluster.disks["node1"]
-    path, offset = find_content([disk.mount_point / "wal"], encode_label("new", 2))
+    path, offset = find_content(
+        [scenario.cluster.nodes["node1"].mapped_directory / "wal"],
+        encode_label("new", 2),
+    )
     disk.add_bad_sectors(path, offset // BLOCK_SIZE * BLOCK_SIZE, 4 * BLOCK_SIZE)
     scenario.start_nodes("node1")
     # The start repeats the read for 10 s.

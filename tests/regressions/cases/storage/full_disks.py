@@ -54,11 +54,9 @@ def unaligned_trim(edge):
     )
 
 
-@register_case("sparse", "mapped")
-def overwrites(layout):
-    cluster = DevCluster(
-        3, {"wal_size": "16MiB", "capacity": "256MiB", "storage_layout": layout}
-    )
+@register_case()
+def overwrites():
+    cluster = DevCluster(3, {"wal_size": "16MiB", "capacity": "256MiB"})
     for name in ("disk", "filler"):
         cluster.create_volume(name)
     cluster.fill_volume("node1", 8)
@@ -153,12 +151,10 @@ def trim_behind_blocked_writes():
     assert errors == [0] + [errno.ENOSPC] * len(writes), errors
 
 
-@register_case("sparse", "mapped", core_count=2)
-def discards_of_holes(layout):
+@register_case(core_count=2)
+def discards_of_holes():
     """Each would take a table page, and all together more than the reserve."""
-    cluster = DevCluster(
-        3, {"wal_size": "4MiB", "storage_layout": layout}, disk={"size": 64 * MIB}
-    )
+    cluster = DevCluster(3, {"wal_size": "4MiB"}, disk={"size": 64 * MIB})
     cluster.create_volume(size="64GiB")
     client = cluster.connect_client(timeout=TIMEOUT)
     fill_disks(client)
@@ -215,9 +211,7 @@ def write_until_stopped(cluster, index, is_stopping):
 @register_case(core_count=6)
 def mapped_checkpoint_with_long_tails():
     """One volume fills the file systems and is trimmed, so all free space is inside the data files."""
-    cluster = DevCluster(
-        3, {"wal_size": "8MiB", "storage_layout": "mapped"}, disk={"size": 672 * MIB}
-    )
+    cluster = DevCluster(3, {"wal_size": "8MiB"}, disk={"size": 672 * MIB})
     for name in [*(f"disk{index}" for index in range(45)), "scratch", "probe"]:
         cluster.create_volume(name, size="4GiB")
     probe, offset = cluster.connect_client("node1", "probe", TIMEOUT), 0
@@ -252,9 +246,7 @@ def mapped_checkpoint_with_long_tails():
 @register_case(core_count=3)
 def mapped_trim_without_data():
     """Another program has filled the file systems."""
-    cluster = DevCluster(
-        3, {"wal_size": "4MiB", "storage_layout": "mapped"}, disk={"size": 1560 * MIB}
-    )
+    cluster = DevCluster(3, {"wal_size": "4MiB"}, disk={"size": 1560 * MIB})
     cluster.create_volume(size="10GiB")
     cluster.fill_volume("node1", 1350)
     client = cluster.connect_client(timeout=40)
@@ -277,7 +269,7 @@ def mapped_trim_without_data():
     require_condition(lambda: count_full_disks() >= 2, 15, "two full disks")
     for name, node in cluster.nodes.items():
         # Only the data file has free space, less 1/64 of the data for the map. Its size varies.
-        file_bytes = (node.data_directory / "data-0").stat().st_blocks * 512
+        file_bytes = (node.mapped_directory / "data-0").stat().st_blocks * 512
         max_free_bytes = max(0, file_bytes - 1400 * MIB * 65 // 64)
         free_bytes = cluster.get_metrics(name)["qvol_disk_free_bytes"]
         assert free_bytes <= max_free_bytes, f"{name}: {free_bytes=}, {file_bytes=}"
@@ -297,7 +289,6 @@ def mapped_start_with_long_wal():
     """One slow sync makes the WAL long. Another program fills the file systems, and the nodes crash."""
     settings = {
         "wal_size": "256MiB",
-        "storage_layout": "mapped",
         "io_backend": "threads",
     }
     cluster = DevCluster(3, settings, disk={"size": 1600 * MIB})
@@ -309,7 +300,7 @@ def mapped_start_with_long_wal():
         "strace -qq -f -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=90s"
     )
     tracers = [
-        start_process(*command, "-P", node.data_directory / "data-0", "-p", node.pid)
+        start_process(*command, "-P", node.mapped_directory / "data-0", "-p", node.pid)
         for node in cluster.nodes.values()
     ]
     time.sleep(1)
@@ -369,14 +360,22 @@ def large_record_in_smallest_wal():
     assert fence_count == 1024, fence_count
 
 
-@register_case()
-def mapped_overwrite_beside_many_replicas():
-    """Their longest tails would not fit in a checkpoint."""
-    cluster = DevCluster(3, SMALL_DISKS | {"storage_layout": "mapped"})
-    for name in ["disk", *(f"idle{index}" for index in range(8))]:
-        cluster.create_volume(name)
+@register_case("small_wal", "default_wal", core_count=2, needs_disk=True)
+def mapped_overwrite_beside_many_replicas(variant):
+    """The longest tails of 9 or 1,000 replicas would not fit in the free space."""
+    settings, replica_count = {
+        "small_wal": (SMALL_DISKS, 9),
+        "default_wal": ({"wal_size": "256MiB", "capacity": "1000MiB"}, 1000),
+    }[variant]
+    cluster = DevCluster(3, settings)
+    cluster.create_volume()
+    names = " ".join(f"idle{index}" for index in range(1, replica_count))
+    cluster.run_cli(f"volume create {names} --size 1MiB")
     client = cluster.connect_client()
     fill_disks(client)
+    requests = [(WRITE, it % 8 * MIB, b"o" * MIB) for it in range(64)]
+    errors = {reply.errno for reply in client.run_requests(requests, 16)}
+    check_promise(errors == {0}, f"overwrites of 1 MiB gave {errors=}")
     outcome = client.try_write_block(0)
     check_promise(outcome == "done", f"an overwrite gave {outcome}")
 

@@ -24,8 +24,7 @@ def write_outage_with_trigger(variant):
     cluster.create_volume("other", ["node4", "node5", "node6"], "16MiB")
     cluster.write_block("node1")
     time.sleep(12)
-    directories = [cluster.nodes[name].data_directory for name in failing_hosts]
-    paths = [path for directory in directories for path in directory.iterdir()]
+    paths = cluster.list_files(*failing_hosts)
     if variant == "write_back":
         cluster.write_block("node1")
         time.sleep(2)

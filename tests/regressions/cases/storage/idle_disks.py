@@ -15,8 +15,7 @@ def write_outage_of_two_disks():
     cluster.create_volume(size="16MiB")
     cluster.write_block("node1")
     time.sleep(30)
-    nodes = list(cluster.nodes.values())[:2]
-    paths = [path for node in nodes for path in node.data_directory.iterdir()]
+    paths = cluster.list_files("node1", "node2")
     run_command("chattr", "+i", *paths)
     time.sleep(45)
     run_command("chattr", "-i", *paths)

@@ -93,8 +93,8 @@ def interrupted_move():
     run_command("mount", "-t", "tmpfs", "tmpfs", target)
     for name, node in cluster.nodes.items():
         cluster.retry_cli(f"host ok-to-stop {name}")
-        run_command("mv", *node.data_directory.glob("*.*"), target)
-        run_command("mv", *target.iterdir(), node.data_directory)
+        run_command("mv", *node.mapped_directory.glob("data-*"), target)
+        run_command("mv", *target.iterdir(), node.mapped_directory)
         time.sleep(3)
         if cluster.list_problem_kinds():
             cluster.restart_nodes(name)
@@ -118,6 +118,7 @@ def interrupted_move():
 def majority_moves_under_running_nodes():
     """As in `mv` to another file system, a write is acknowledged between the copy and the deletion."""
     cluster = DevCluster()
+    cluster.pin_disks()
     cluster.create_volume()
     cluster.write_block("node1", "old")
     paths = [node.data_directory for node in cluster.nodes.values()]
@@ -127,8 +128,8 @@ def majority_moves_under_running_nodes():
     for path in paths:
         run_command("rm", "-rf", path, check=False)
     cluster.kill_nodes(*cluster.nodes)
-    for path in paths:
-        shutil.rmtree(path, ignore_errors=True)
+    # The operator uses the copy only if the move has ended without an error.
+    for path in (path for path in paths if not path.exists()):
         path.with_suffix(".new").rename(path)
     cluster.start_nodes(*cluster.nodes)
     labels = [cluster.try_read_label("node1", timeout=5)]

@@ -18,8 +18,7 @@ def write_outage_of_unwritten_volume(variant):
     guest = cluster.connect_at_controller("node3", "disk@guest")
     guest.write_block(0)
     time.sleep(10)
-    directories = [cluster.nodes[name].data_directory for name in failing_hosts]
-    paths = [path for directory in directories for path in directory.iterdir()]
+    paths = cluster.list_files(*failing_hosts)
     run_command("chattr", "+i", *paths)
     deadline = time.monotonic() + 20
     if variant == "reader":

@@ -37,7 +37,7 @@ def intermittent_errors_at_start():
         cluster.stop_nodes("node1", "node3")
         log_length, old_files = (
             len(read_log("node1")),
-            list(cluster.nodes["node1"].data_directory.iterdir()),
+            cluster.list_files("node1"),
         )
         cluster.disks["node1"].send_command("read_error 800")
         cluster.start_nodes("node1", wait=False)
@@ -59,12 +59,12 @@ def intermittent_errors_at_start():
 
 @register_case("read", "write")
 def table_error_on_last_copy(variant):
-    """Only node1 returns from a crash, in doubt. The first requests for its intact table fail."""
+    """Only node1 returns from a crash, in doubt. The first requests for its intact data file fail."""
     cluster, indexes = (
         DevCluster(3, {"wal_size": "8MiB", "io_backend": "threads"}),
         range(256),
     )
-    directory = cluster.nodes["node1"].data_directory
+    directory = cluster.nodes["node1"].mapped_directory
     cluster.create_volume(size="16MiB")
     client = cluster.connect_client()
     client.write(0, b"o" * BLOCK_SIZE + build_blocks("data", indexes[1:]))
@@ -82,9 +82,10 @@ def table_error_on_last_copy(variant):
             if wal[it + 4 : it + 8] == b"qvol"
         ),
     )
-    [table_path] = directory.glob("*.table")
     injection = ("pwritev2", "1") if variant == "write" else ("pread64", "1..2")
-    cluster.start_nodes("node1", prefix=build_injection_prefix(table_path, *injection))
+    cluster.start_nodes(
+        "node1", prefix=build_injection_prefix(directory / "data-0", *injection)
+    )
     time.sleep(13)
     cluster.restart_nodes("node1")
     if "INJECTED" not in read_log("strace"):

@@ -1,4 +1,4 @@
-"""A recovery from a source with a defective table accepts writes, or returns no wrong data.
+"""A recovery from a source with a defective map accepts writes, or returns no wrong data.
 
 Each case checks one of the two. With only two voters, a timeout of the requests passes.
 """
@@ -16,7 +16,8 @@ from harness.blocks import (
 )
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
-from harness.nbd_client import READ
+from harness.mapped_files import read_blocks
+from harness.nbd_client import READ, WRITE
 from harness.verdicts import check_promise, register_case, require_condition
 
 
@@ -26,9 +27,18 @@ def store_block(cluster, index):
     time.sleep(2)
 
 
+def write_scattered_blocks(cluster):
+    """Gives the map several leaves. A start reads only their parent."""
+    with cluster.connect_client() as client:
+        client.complete_requests(
+            (WRITE, index * BLOCK_SIZE, b"s" * BLOCK_SIZE)
+            for index in range(10, 1200, 2)
+        )
+
+
 @register_case("unreadable", "flipped", "intact")
 def recover_from_unnoticed_table_defect(defect):
-    """Only the recovery's copy reads table page 0. `flipped` and `intact` are controls."""
+    """Only the recovery's copy reads the first leaf. `flipped` and `intact` are controls."""
     # Each copy takes 4 s, as that of a larger volume would.
     rates = {"resync_min_rate": "8MiB", "resync_max_rate": "8MiB"}
     cluster = DevCluster(
@@ -39,11 +49,10 @@ def recover_from_unnoticed_table_defect(defect):
     cluster.write_block("node1", index=1000)
     time.sleep(5)
     cluster.stop_nodes("node1")
-    (table,) = cluster.nodes["node1"].data_directory.glob("*.table")
     if defect == "unreadable":
-        cluster.disks["node1"].add_bad_sectors(table, 0, 512)
+        cluster.disks["node1"].add_bad_sectors(*cluster.find_leaf("node1"), 512)
     elif defect == "flipped":
-        flip_bit(table, 7)
+        cluster.corrupt_leaf("node1")
     cluster.kill_nodes("node2", "node3")
     cluster.start_nodes("node1")
     time.sleep(3)
@@ -69,9 +78,9 @@ def table_defect_on_damaged_source_with_two_voters(defect):
     cluster.create_volume()
 
     store_block(cluster, 0)
-    directory = cluster.nodes["node1"].data_directory
-    (table,) = directory.glob("*.table")
-    old_page = read_file(table)[:BLOCK_SIZE]
+    directory = cluster.nodes["node1"].mapped_directory
+    old_content = read_file(directory / "data-0")
+    old_page = read_blocks(*cluster.find_leaf("node1"))
     store_block(cluster, 1)
     cluster.kill_nodes("node1", "node2", "node3")
     os.truncate(directory / "wal", 0)
@@ -82,11 +91,11 @@ def table_defect_on_damaged_source_with_two_voters(defect):
     time.sleep(4)
     cluster.stop_nodes("node1")
     if defect == "old_file":
-        table.write_bytes(old_page)
+        (directory / "data-0").write_bytes(old_content)
     elif defect == "old_page":
-        overwrite_file(table, 0, old_page)
+        overwrite_file(*cluster.find_leaf("node1"), old_page)
     elif defect == "flipped":
-        flip_bit(table, 7)
+        cluster.corrupt_leaf("node1")
     cluster.start_nodes("node1")
 
     def read_labels(client):
@@ -107,18 +116,18 @@ def table_defect_on_damaged_source_with_two_voters(defect):
 
 @register_case("outdated", "intact")
 def recover_from_unnoticed_outdated_page(defect):
-    """The device has lost a write of table page 0, which the page's write count shows."""
+    """The device has lost a write of the first leaf, whose address holds an older version."""
     cluster = DevCluster(5, {"wal_size": "8MiB"})
     cluster.create_volume()
+    write_scattered_blocks(cluster)
     store_block(cluster, 0)
-    (table,) = cluster.nodes["node1"].data_directory.glob("*.table")
-    old_page = read_file(table)[:BLOCK_SIZE]
+    old_page = read_blocks(*cluster.find_leaf("node1"))
     store_block(cluster, 1)
     store_block(cluster, 5000)
     cluster.stop_nodes("node1")
     cluster.kill_nodes("node2", "node3")
     if defect == "outdated":
-        overwrite_file(table, 0, old_page)
+        overwrite_file(*cluster.find_leaf("node1"), old_page)
     cluster.start_nodes("node1")
     cluster.retry_cli("volume recover disk --yes")
     label = cluster.try_read_label("node1", timeout=10, index=1)
@@ -130,23 +139,23 @@ def recover_from_unnoticed_outdated_page(defect):
 
 @register_case("reverted", "flipped")
 def second_defect_beside_unreadable_sector(defect):
-    """The source cannot read table page 0. At two voters, page 1 is flipped, or reverted with its block."""
+    """The source cannot read the first leaf. At two voters, another is flipped, or reverted with its block."""
     cluster = DevCluster(
         4, {"wal_size": "8MiB"}, disk=VOLATILE_DISK, disk_nodes=["node1"]
     )
     cluster.create_volume(size="32MiB")
+    write_scattered_blocks(cluster)
     cluster.write_block("node1")
-    store_block(cluster, 256)
-    block_location = cluster.find_block("node1", index=256)
-    (table,) = cluster.nodes["node1"].data_directory.glob("*.table")
-    old_page = read_file(table)[BLOCK_SIZE : 2 * BLOCK_SIZE]
+    store_block(cluster, 600)
+    block_location = cluster.find_block("node1", index=600)
+    old_page = read_blocks(*cluster.find_leaf("node1", 600))
     with cluster.connect_client("node1") as client:
-        client.write_block(256, "new")
-    cluster.find_block("node1", "new", 256)
+        client.write_block(600, "new")
+    cluster.find_block("node1", "new", 600)
     time.sleep(2)
     cluster.stop_nodes("node1")
     cluster.kill_nodes("node2", "node3")
-    cluster.disks["node1"].add_bad_sectors(table, 0, 512)
+    cluster.disks["node1"].add_bad_sectors(*cluster.find_leaf("node1"), 512)
     cluster.start_nodes("node1")
     cluster.retry_cli("volume recover disk --yes")
     require_condition(
@@ -154,15 +163,16 @@ def second_defect_beside_unreadable_sector(defect):
     )
     cluster.write_block("node1", index=5000)
     cluster.stop_nodes("node1")
-    # Otherwise the repeated reads of page 0 make node1 late, and node4 answers.
+    # Otherwise the repeated reads of that leaf make node1 late, and node4 answers.
     cluster.disks["node1"].send_command("bad_end 0")
+    location = cluster.find_leaf("node1", 600)
     if defect == "reverted":
-        overwrite_file(table, BLOCK_SIZE, old_page)
-        overwrite_file(*block_location, build_block("data", 256))
+        overwrite_file(*location, old_page)
+        overwrite_file(*block_location, build_block("data", 600))
     else:
-        flip_bit(table, BLOCK_SIZE + 7)
+        flip_bit(location[0], location[1] + 7)
     cluster.start_nodes("node1")
-    index, expected = (256, "new") if defect == "reverted" else (257, "zeroes")
+    index, expected = (600, "new") if defect == "reverted" else (601, "zeroes")
     with cluster.connect_client("node1") as client:
         client.write_block(5000)  # Moves the controller and the reads to node1.
         replies = []

@@ -3,10 +3,11 @@
 import threading
 import time
 
-from harness.blocks import BLOCK_SIZE, MIB, flip_bit, read_file
+from harness.blocks import BLOCK_SIZE, MIB, flip_bit
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
 from harness.guest import Guest
+from harness.mapped_files import locate_address, read_blocks, read_maps
 from harness.nbd_client import READ, TRIM, WRITE
 from harness.processes import read_log, run_command
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
@@ -56,27 +57,27 @@ def short_read_error_on_only_copy(variant):
 
 @register_case()
 def scrub_of_cached_table():
-    """One table byte goes bad while a guest of another volume keeps the node's caches in use."""
+    """One byte of a leaf goes bad while a guest of another volume keeps the node's caches in use."""
     cluster = DevCluster()
     cluster.create_volume()
     cluster.fill_volume("node1", 16)
     time.sleep(5)
-    [path] = cluster.nodes["node2"].data_directory.glob("*.table")
+    path, offset = cluster.find_leaf("node2", 1000)
+    directory = cluster.nodes["node2"].data_directory
     cluster.create_volume("other")
     Guest(cluster.nodes["node1"].nbd_socket, "other@guest")
-    flip_bit(path, 3 * BLOCK_SIZE + 7)
-    damaged_table = read_file(path)
+    flip_bit(path, offset + BLOCK_SIZE - 1)
+    damaged_leaf = read_blocks(path, offset)
     time.sleep(9)
     cluster.run_cli("volume scrub disk")
 
     def is_rewritten_or_replaced():
-        try:
-            return read_file(path) != damaged_table
-        except FileNotFoundError:
-            return True
+        addresses = (leaf.address for it in read_maps(directory) for leaf in it.leaves)
+        pages = (read_blocks(*locate_address(directory, it)) for it in addresses)
+        return damaged_leaf not in pages
 
     is_repaired = wait_until(is_rewritten_or_replaced, 40)
-    check_promise(is_repaired, f"within 40 s of a scrub, the table has {is_repaired=}")
+    check_promise(is_repaired, f"within 40 s of a scrub, the leaf has {is_repaired=}")
 
 
 @register_case()
@@ -89,7 +90,7 @@ def replica_in_doubt_on_half_full_disk():
     cluster.fill_volume("node1", 128)
     time.sleep(5)
     cluster.kill_nodes("node3")
-    flip_bit(*cluster.nodes["node3"].data_directory.glob("*.table"), 7)
+    cluster.corrupt_leaf("node3")
     cluster.start_nodes("node3")
     cluster.retry_cli("volume scrub disk")
     require_condition(lambda: "stops voting" in read_log("node3"), 20, "the doubt")

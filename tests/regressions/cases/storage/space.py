@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import errno
-import functools
 import itertools
 import os
 import resource
@@ -15,17 +14,16 @@ from pathlib import Path
 from harness.blocks import GIB, KIB, MIB
 from harness.dev_cluster import DevCluster
 from harness.guest import Guest
+from harness.mapped_files import read_roots
 from harness.nbd_client import TRIM, WRITE
-from harness.processes import read_log, run_command, start_thread
+from harness.processes import run_command, start_thread
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 
-def get_allocated_mib(cluster, name):
-    return (
-        sum(path.stat().st_blocks for path in cluster.list_block_files(name))
-        * 512
-        // MIB
-    )
+def get_free_mib(cluster):
+    """Of the fullest node. A node's free space depends only on its own files if it has a `capacity`."""
+    counts = (cluster.get_metrics(it)["qvol_disk_free_bytes"] for it in cluster.nodes)
+    return min(counts) // MIB
 
 
 def write_sequentially(client, offsets, depth):
@@ -62,6 +60,7 @@ def scattered_discards_beside_large_writes():
     cluster.create_volume("appended")
     cluster.fill_volume("node1", 600)
     time.sleep(5)
+    initial_free_mib = get_free_mib(cluster)
     appender, is_stopping, end_offset = (
         cluster.connect_client("node2", "appended"),
         threading.Event(),
@@ -81,11 +80,8 @@ def scattered_discards_beside_large_writes():
     samples = []
     while len(samples) < 20:
         time.sleep(10)
-        samples.append(
-            max(get_allocated_mib(cluster, name) for name in cluster.nodes)
-            - 200
-            - end_offset // MIB
-        )
+        freed_mib = get_free_mib(cluster) - initial_free_mib + end_offset // MIB
+        samples.append(400 - freed_mib)
         if samples[-1] < 60 or (len(samples) > 3 and samples[-4] - samples[-1] <= 1):
             break
     check_promise(
@@ -198,31 +194,37 @@ def descriptors_of_many_replicas():
         assert set(executor.map(write_volume, range(600))) == {"done"}
     node = cluster.nodes["node1"]
     require_condition(
-        lambda: len(list(node.data_directory.iterdir())) > 1200, 60, "the write-back"
+        lambda: len(read_roots(node.data_directory)) == 600, 60, "the write-back"
     )
     count = 0
     for path in Path(f"/proc/{node.pid}/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
-            count += path.readlink().parent == node.data_directory
-    check_promise(count < 1100, f"600 replicas hold {count} of 4,096 descriptors")
+            count += path.readlink().is_relative_to(node.data_directory)
+    check_promise(count < 16, f"600 replicas hold {count} of 4,096 descriptors")
     for index in range(600):
         assert cluster.try_read_label("node1", f"disk{index}") == "data"
 
 
 @register_case()
-def sparse_ballast():
-    """A copy of the data directory has turned the ballast into a hole."""
+def sparse_copy():
+    """A copy of the data directory has turned the free space of its files into holes."""
     cluster = DevCluster(3)
+    paths = [cluster.nodes["node1"].mapped_directory / it for it in ("data-0", "space")]
+    cluster.create_volume()
+    cluster.write_block("node1")
+    cluster.find_block("node1")
+    time.sleep(2)
     cluster.stop_nodes("node1")
-    path = cluster.nodes["node1"].data_directory / "ballast"
-    size = path.stat().st_size
-    os.truncate(path, 0)
-    os.truncate(path, size)
+    for path in paths:
+        run_command("cp", "--sparse=always", path, cluster.directory / "copy")
+        run_command("mv", cluster.directory / "copy", path)
+
+    def count_holes():
+        return sum(it.stat().st_size > it.stat().st_blocks * 512 for it in paths)
+
+    assert count_holes() == len(paths)
     cluster.start_nodes("node1")
-    check_promise(
-        wait_until(lambda: path.stat().st_blocks * 512 >= size, 30),
-        "the ballast holds no space",
-    )
+    check_promise(wait_until(lambda: not count_holes(), 30), "a file still has holes")
 
 
 @register_case()
@@ -230,7 +232,7 @@ def records_of_deleted_volumes():
     """Every host is up, and so has learned of each deletion."""
     cluster = DevCluster(3)
     cluster.create_volume()
-    path = cluster.nodes["node1"].data_directory / "checkpoint-0"
+    path = cluster.nodes["node1"].mapped_directory / "checkpoint-0"
 
     def create_and_delete(index):
         cluster.create_volume(f"job{index}")
@@ -252,8 +254,10 @@ def records_of_deleted_volumes():
 @register_case(core_count=2, needs_disk=True)
 def crashes_during_large_writes():
     """All nodes are killed during each stream of writes. Then the whole volume is discarded."""
-    cluster = DevCluster(3)
+    cluster = DevCluster(3, {"capacity": "2GiB"})
     cluster.create_volume(size="64GiB")
+    time.sleep(3)
+    initial_free_mib = get_free_mib(cluster)
 
     def write_until_killed(client, offsets):
         with contextlib.suppress(OSError, EOFError):
@@ -261,20 +265,9 @@ def crashes_during_large_writes():
 
     for index in range(4):
         offsets = range(index * 16 * GIB, (index + 1) * 16 * GIB, 64 * MIB)
-        old_mib = get_allocated_mib(cluster, "node1")
-        thread = start_thread(
-            functools.partial(
-                write_until_killed,
-                cluster.connect_client("node1", "disk@guest"),
-                offsets,
-            )
-        )
-        require_condition(
-            lambda old=old_mib: get_allocated_mib(cluster, "node1") > old + 8,
-            30,
-            "writes",
-            0.005,
-        )
+        client = cluster.connect_client("node1", "disk@guest")
+        thread = start_thread(write_until_killed, client, offsets)
+        require_condition(lambda it=client: it.last_cookie > 24, 30, "writes", 0.005)
         cluster.kill_nodes(*cluster.nodes)
         thread.join()
         cluster.start_nodes(*cluster.nodes)
@@ -283,43 +276,32 @@ def crashes_during_large_writes():
         [(TRIM, index * GIB, GIB) for index in range(64)]
     )
 
-    def count_bytes():
-        return sum(
-            path.stat().st_blocks * 512
-            for name in cluster.nodes
-            for path in cluster.list_block_files(name)
-        )
+    def count_leaked_mib():
+        return initial_free_mib - get_free_mib(cluster)
 
-    wait_until(lambda: count_bytes() < 128 * KIB, 20)
+    # The difference of two rounded values can be 1.
     check_promise(
-        count_bytes() < 128 * KIB,
-        f"{count_bytes()} bytes of an empty volume are allocated",
+        wait_until(lambda: count_leaked_mib() <= 1, 20),
+        f"an empty volume takes {count_leaked_mib()} MiB",
     )
 
 
-@register_case(core_count=2)
-def wal_pinned_by_failing_replica():
-    """Writes to one volume's files fail on two hosts, while another volume fills their WALs."""
-    cluster = DevCluster(
-        3, {"wal_size": "4MiB"}, disk={"size": 96 * MIB}, disk_nodes=["node2", "node3"]
-    )
-    for name in ("failing", "disk"):
-        cluster.create_volume(name)
-    cluster.write_block("node1", export="failing")
-    time.sleep(6)
-    for name in cluster.disks:
-        run_command("chattr", "+i", *cluster.list_block_files(name))
-    cluster.write_block("node1", export="failing")
-    # On a fast machine, the writes would otherwise end before the WALs are pinned.
-    require_condition(
-        lambda: all("disk request failed" in read_log(name) for name in cluster.disks),
-        30,
-        "both faults",
-    )
-    client = cluster.connect_client(timeout=10)
-    for index in range(300):
-        outcome = client.try_request(WRITE, 0, b"w" * 60 * KIB)
-        check_promise(
-            outcome == "done", f"write {index} of another volume gave {outcome}"
+@register_case(timeout=240)
+def free_space_after_deletion():
+    """A deletion empties a full disk. Within 150 s, the node returns that space to the file system."""
+    cluster = DevCluster(3, {"wal_size": "8MiB"}, disk={"size": 300 * MIB})
+    cluster.create_volume()
+    with cluster.connect_client() as client:
+        assert write_sequentially(client, range(0, 300 * MIB, MIB), 16), (
+            "no disk is full"
         )
-    assert cluster.search_logs("replica is damaged")
+    cluster.retry_cli("volume delete disk --force")
+    require_condition(lambda: get_free_mib(cluster) > 200, 30, "free space")
+    samples, deadline = [], time.monotonic() + 150
+    while time.monotonic() < deadline:
+        samples.append(get_free_mib(cluster))
+        time.sleep(0.2)
+    check_promise(min(samples) > 200, f"the free space dropped to {min(samples)} MiB")
+    statistics = [os.statvfs(disk.mount_point) for disk in cluster.disks.values()]
+    free_mib = min(it.f_bavail * it.f_frsize for it in statistics) // MIB
+    check_promise(free_mib > 180, f"a file system has only {free_mib=}")

@@ -8,25 +8,21 @@ from harness.processes import run_command
 from harness.verdicts import check_promise, register_case
 
 
-@register_case("mapped_uneven", "mapped_simultaneous", "sparse_uneven")
+@register_case("uneven", "simultaneous")
 def wal_write_succeeds_first(variant):
-    """All writes fail for 20 s, and all but the WAL's for 1 s more. The last two variants are controls."""
+    """All writes fail for 20 s, and all but the WAL's for 1 s more. `simultaneous` is the control."""
     failing_hosts = ["node1", "node2"]
-    settings = {"storage_layout": "mapped"} if "mapped" in variant else {}
-    cluster = DevCluster(
-        3, settings, disk={"size": 1500 * MIB}, disk_nodes=failing_hosts
-    )
+    cluster = DevCluster(3, disk={"size": 1500 * MIB}, disk_nodes=failing_hosts)
     cluster.create_volume(size="16MiB")
     cluster.write_block("node1")
     time.sleep(12)
     cluster.write_block("node1")
     time.sleep(2)
-    directories = [cluster.nodes[name].data_directory for name in failing_hosts]
-    paths = [path for directory in directories for path in directory.iterdir()]
+    paths = cluster.list_files(*failing_hosts)
     run_command("chattr", "+i", *paths)
     time.sleep(20)
     if "uneven" in variant:
-        run_command("chattr", "-i", *[directory / "wal" for directory in directories])
+        run_command("chattr", "-i", *[path for path in paths if path.name == "wal"])
     time.sleep(1)
     run_command("chattr", "-i", *paths)
     result = cluster.try_write_block("node3", timeout=15)

@@ -1,4 +1,4 @@
-"""An interrupted `mv` to another file system unlinks files of running nodes, but not their WALs."""
+"""An interrupted `mv` to another file system takes files of running nodes, but not their WALs."""
 
 import time
 
@@ -11,9 +11,11 @@ from harness.verdicts import BugShown, check_promise, register_case
 BLOCK_INDEX = 100_000
 
 
-def check_documented_repair(layout, patterns, delay_seconds):
-    """Moves the files that match `patterns`, writes a block, and follows the runbook after `delay_seconds`."""
-    cluster = DevCluster(3, {"storage_layout": layout})
+def check_documented_repair(pattern, delay_seconds, is_pinned=False):
+    """Moves the files that match `pattern`, writes a block, and follows the runbook after `delay_seconds`."""
+    cluster = DevCluster(3)
+    if is_pinned:
+        cluster.pin_disks()
     cluster.create_volume()
     for label in ("first", "old"):
         cluster.write_block("node1", label, index=BLOCK_INDEX)
@@ -25,15 +27,17 @@ def check_documented_repair(layout, patterns, delay_seconds):
     run_command("mount", "-t", "tmpfs", "tmpfs", target)
     for name, node in cluster.nodes.items():
         (target / name).mkdir()
-        paths = [path for it in patterns for path in node.data_directory.glob(it)]
-        run_command("mv", *paths, target / name)
+        paths = node.mapped_directory.glob(pattern)
+        result = run_command("mv", *paths, target / name, check=False)
+        check_promise((result.returncode != 0) == is_pinned, f"mv says {result.text!r}")
     outcome = cluster.try_client(
         "node1", "disk", 30, lambda client: client.try_write_block(BLOCK_INDEX, "new")
     )
     time.sleep(delay_seconds)
     cluster.stop_nodes(*cluster.nodes)
     for name, node in cluster.nodes.items():
-        run_command("mv", *(target / name).iterdir(), node.data_directory)
+        if not is_pinned:
+            run_command("mv", *(target / name).iterdir(), node.mapped_directory)
     run_command("umount", target)
     cluster.start_nodes(*cluster.nodes)
     label = cluster.try_read_label("node1", timeout=10, index=BLOCK_INDEX)
@@ -45,32 +49,34 @@ def check_documented_repair(layout, patterns, delay_seconds):
         cluster.try_cli("volume recover disk --from node1 --yes")
         recovered_label = cluster.try_read_label("node1", timeout=5, index=BLOCK_INDEX)
     check_promise(
-        label == "new" or (label == "old" and outcome != "done"),
+        label == "new" or (label == "old" and outcome != "done" and not is_pinned),
         f"after a write of 'new' with {outcome=}, the block has {label=}, and {recovered_label=}",
     )
 
 
 def replace_with_copies(cluster, paths):
-    """Unlinks the inodes that the nodes have open."""
+    """Would unlink the inodes that the nodes have open, if their disks were not pinned."""
     for path in paths:
         run_command("cp", "-a", path, cluster.directory / "copy")
-        run_command("mv", cluster.directory / "copy", path)
+        result = run_command("mv", cluster.directory / "copy", path, check=False)
+        check_promise("not permitted" in result.text, f"mv says {result.text!r}")
 
 
 @register_case("late_stop", "immediate_stop")
 def move_is_interrupted_at_wal(variant):
-    check_documented_repair("sparse", ["[!w]*"], 16 if variant == "late_stop" else 0)
+    check_documented_repair("[!w]*", 16 if variant == "late_stop" else 0)
 
 
-@register_case("sparse", "mapped")
-def only_block_files_are_moved(layout):
-    check_documented_repair(layout, ["*.*", "data-*"], 16)
+@register_case("pinned", "unpinned")
+def only_block_files_are_moved(variant):
+    check_documented_repair("data-*", 16, variant == "pinned")
 
 
 @register_case()
 def status_of_unaffected_volume():
-    """Two nodes have an unlinked file of the volume `idle`, and keep serving the volume `disk`."""
+    """On two nodes, someone tries to replace the file that holds the volume `idle`."""
     cluster = DevCluster()
+    cluster.pin_disks()
     cluster.create_volume("idle")
     cluster.write_block("node1", export="idle")
     paths = [cluster.find_block(name)[0] for name in ("node2", "node3")]
@@ -98,8 +104,9 @@ def status_of_unaffected_volume():
 
 @register_case()
 def writes_of_unaffected_volume():
-    """Two nodes have an unlinked file of each idle volume. Those volumes are written in turn."""
+    """On two nodes, someone tries to replace the files of idle volumes, which are then written."""
     cluster = DevCluster()
+    cluster.pin_disks()
     names = [f"idle{index}" for index in range(2)]
     paths = []
     for name in names:

@@ -22,7 +22,7 @@ def only_intact_copy_on_failed_disk(variant):
     cluster.find_block("node1")
     time.sleep(2)
     if variant != "control":
-        run_command("chattr", "+i", cluster.nodes["node1"].data_directory / "wal")
+        run_command("chattr", "+i", cluster.nodes["node1"].mapped_directory / "wal")
     for name in ("node2", "node3"):
         cluster.corrupt_block(name)
     client.write_block(1000)

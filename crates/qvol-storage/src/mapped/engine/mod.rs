@@ -417,16 +417,8 @@ impl<D: Disk> MappedEngine<D> {
             (WalWrite::Frame { sequence, .. }, Err(error)) => {
                 tracing::warn!(%error, "a write of the WAL failed");
                 self.wal.fail_frame(sequence, self.now);
-                if self.wal_failures.is_outage(self.now) {
-                    self.checkpointer.failures = FailureStreak::default();
-                }
-                if let DiskError::Failed(reason) = error {
-                    let replicas = self.wal_failures.record_log_failure(
-                        self.now,
-                        &self.wal,
-                        &self.store.state,
-                    );
-                    self.store.report_defects(replicas, &reason);
+                if error.is_device_failure() {
+                    self.wal_failures.record_wal_failure(self.now, &self.wal);
                 }
             }
         }
@@ -506,8 +498,16 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn is_unwritable(&self, replica: ReplicaId) -> bool {
+        let waits_for_checkpoint = || {
+            self.store.state.get_replica(replica).is_some_and(|it| it.has_overlay())
+                || self.credit.get_capacity(Priority::Bulk, self.get_wal_usage()) == 0
+        };
         self.wal_failures.is_unwritable(replica)
-            || self.checkpointer.failures.is_unwritable(replica)
+            || (self.checkpointer.failures.is_lasting() && waits_for_checkpoint())
+    }
+
+    fn is_write_back_failing(&self) -> bool {
+        self.checkpointer.failures.is_lasting()
     }
 
     fn has_mutation_gap(&self, replica: ReplicaId) -> bool {
@@ -677,10 +677,6 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn submit(&mut self) {
-        for probe in self.checkpointer.failures.take_probes(self.now, &self.store.state) {
-            self.log_mutation(probe, false);
-            self.wal.request_sync();
-        }
         self.close_generation_if_due();
         self.advance_wal();
         self.advance_space();

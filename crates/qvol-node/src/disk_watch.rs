@@ -1,4 +1,4 @@
-//! Finds the failure of an idle disk, and a marker's bad sector.
+//! Finds what a shard's own I/O does not: a moved file, a failed idle disk, and a marker's bad sector.
 //!
 //! It never writes: a file system shuts down if it cannot write its journal, so even a write to a
 //! separate file could make a short outage permanent.
@@ -19,14 +19,85 @@ use std::{
 
 use qvol_core::{DiskId, DiskPosition};
 
+use crate::{MarkerOptions, marker_files::get_marker_path};
+
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const BLOCK_BYTES: u64 = 4096;
 
 #[repr(align(4096))]
 struct AlignedBlock([u8; BLOCK_BYTES as usize]);
 
+/// Whether the names of a storage's files still lead to the files that it writes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FileState {
+    /// They do, and nobody can change that.
+    Pinned,
+    Unpinned,
+    /// This file was deleted, replaced or moved. Writes to it succeed, but a restart would miss them.
+    Moved(String),
+}
+
+pub type FileCheck = Box<dyn FnMut() -> FileState>;
+
+pub(crate) struct DiskWatch {
+    check_files: FileCheck,
+    file_state: FileState,
+    /// Of the data directory, and of the state directory.
+    probes: Option<[DiskProbe; 2]>,
+}
+
+impl DiskWatch {
+    /// A storage without `marker` has no files to probe.
+    pub fn start(check_files: FileCheck, marker: Option<&MarkerOptions>) -> io::Result<Self> {
+        let probes = marker.map(start_probes).transpose()?;
+        Ok(Self { check_files, file_state: FileState::Unpinned, probes })
+    }
+
+    /// Returns whether a file is moved, and updates [`Self::is_pinned`].
+    pub fn poll_moved_file(&mut self) -> bool {
+        let old_state = std::mem::replace(&mut self.file_state, (self.check_files)());
+        let FileState::Moved(file) = &self.file_state else { return false };
+        if !matches!(old_state, FileState::Moved(_)) {
+            tracing::error!(
+                file,
+                "a file of `data_directory` was deleted, replaced or moved, so the replicas answer \
+                 nothing; stop the node, put all files in `data_directory`, and start it"
+            );
+        }
+        true
+    }
+
+    pub fn is_pinned(&self) -> bool {
+        self.file_state == FileState::Pinned
+    }
+
+    /// Returns whether the data directory's disk has failed, and whether the state directory's has.
+    pub fn poll_failures(&mut self, now: Duration, position: Option<DiskPosition>) -> [bool; 2] {
+        let poll_failure = |probe: &mut DiskProbe| probe.poll_failure(now, position);
+        self.probes.as_mut().map_or([false; 2], |probes| probes.each_mut().map(poll_failure))
+    }
+
+    /// Returns whether a probe since the last call could read another file, but not the marker.
+    pub fn take_bad_marker_sector(&self) -> bool {
+        self.probes.as_ref().is_some_and(|[_, state]| state.has_bad_sector.swap(false, Relaxed))
+    }
+}
+
+fn start_probes(options: &MarkerOptions) -> io::Result<[DiskProbe; 2]> {
+    let MarkerOptions { directory, wal_path, .. } = options.clone();
+    Ok([
+        DiskProbe::start(move |_| vec![wal_path.clone()])?,
+        DiskProbe::start(move |disk| {
+            // The marker has only one sector.
+            let entries = std::fs::read_dir(&directory).into_iter().flatten().flatten();
+            let catalog_paths = entries.map(|entry| entry.path().join(crate::CATALOG_FILE));
+            [get_marker_path(&directory, disk)].into_iter().chain(catalog_paths).collect()
+        })?,
+    ])
+}
+
 /// Reads one block on its own thread, so that a hung disk blocks no other.
-pub(crate) struct DiskProbe {
+struct DiskProbe {
     sender: SyncSender<DiskId>,
     has_failed: Arc<AtomicBool>,
     has_bad_sector: Arc<AtomicBool>,
@@ -36,7 +107,7 @@ pub(crate) struct DiskProbe {
 
 impl DiskProbe {
     /// The disk has failed if none of the files from `list_paths` can be read.
-    pub fn start(list_paths: impl Fn(DiskId) -> Vec<PathBuf> + Send + 'static) -> io::Result<Self> {
+    fn start(list_paths: impl Fn(DiskId) -> Vec<PathBuf> + Send + 'static) -> io::Result<Self> {
         let (sender, receiver) = mpsc::sync_channel(0);
         let has_failed = Arc::new(AtomicBool::new(false));
         let failure_flag = has_failed.clone();
@@ -67,14 +138,9 @@ impl DiskProbe {
         })
     }
 
-    /// Returns whether a probe since the last call could read another file, but not the first.
-    pub fn take_bad_sector(&self) -> bool {
-        self.has_bad_sector.swap(false, Relaxed)
-    }
-
     /// Returns whether the disk has failed, and starts a probe if one is due. While the shard's
     /// `position` advances, its own writes show a failure.
-    pub fn poll_failure(&mut self, now: Duration, position: Option<DiskPosition>) -> bool {
+    fn poll_failure(&mut self, now: Duration, position: Option<DiskPosition>) -> bool {
         if std::mem::replace(&mut self.last_position, position) != position {
             self.next_probe_time = now + PROBE_INTERVAL;
             self.has_failed.store(false, Relaxed);

@@ -1,0 +1,1 @@
+../../audit/mapped_files.py

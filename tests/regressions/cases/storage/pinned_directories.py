@@ -1,0 +1,99 @@
+"""`qvol pin` keeps `mv` and `rm` from unlinking a node's files."""
+
+import time
+
+from harness.blocks import MIB
+from harness.dev_cluster import DevCluster
+from harness.processes import run_command
+from harness.routed_cluster import RoutedCluster
+from harness.systemd_host import SystemdHost
+from harness.verdicts import check_promise, register_case, wait_until
+
+BLOCK_INDEX = 100_000
+
+
+@register_case("ext4", "xfs")
+def removal_follows_slow_copy(file_system):
+    """As in `mv` of large files, checkpoints happen between the copy and the removal."""
+    cluster = DevCluster(3, disk={"size": 600 * MIB, "file_system": file_system})
+    cluster.pin_disks()
+    cluster.create_volume()
+    directories = [node.mapped_directory for node in cluster.nodes.values()]
+    copies = {
+        it: cluster.directory / f"copy{index}" for index, it in enumerate(directories)
+    }
+
+    def write_and_checkpoint(label):
+        cluster.write_block("node1", label, index=BLOCK_INDEX)
+        cluster.fill_volume("node1", 64)
+        time.sleep(4)
+
+    write_and_checkpoint("old")
+    for directory, copy in copies.items():
+        run_command("cp", "-a", directory, copy)
+    write_and_checkpoint("new")
+    for directory in directories:
+        run_command("rm", *directory.glob("data-*"), check=False)
+    cluster.kill_nodes(*cluster.nodes)
+    for directory, copy in copies.items():
+        if not (directory / "data-0").exists():
+            run_command("cp", "-a", copy / "data-0", directory)
+    cluster.start_nodes(*cluster.nodes)
+    label = cluster.try_read_label("node1", timeout=10, index=BLOCK_INDEX)
+    check_promise(
+        label == "new", f"the block that was acknowledged as 'new' has {label=}"
+    )
+    cluster.run_cli("volume delete disk --force")
+    cluster.restart_nodes(*cluster.nodes)
+    cluster.wait_for_hosts()
+    cluster.create_volume("second")
+    cluster.write_block("node1", export="second")
+    cluster.wait_until_healthy("second")
+    check_promise(not (lines := cluster.search_logs("not permitted")), f"{lines=}")
+
+
+@register_case()
+def status_and_unpinning():
+    """Status counts the unpinned disks. Only a stopped node's disk can be unpinned."""
+    cluster = DevCluster()
+
+    def wait_for_status(expected_count):
+        note = f"{expected_count} with an unpinned disk"
+        is_reported = wait_until(lambda: note in cluster.run_cli("status").text, 10)
+        check_promise(is_reported, f"status does not say {note!r}")
+
+    wait_for_status(3)
+    cluster.run_pin_command("node1")
+    wait_for_status(2)
+    check_promise(
+        cluster.get_host("node1")["disk"]["is_pinned"], "node1 is not listed as pinned"
+    )
+    result = cluster.run_pin_command("node1", "unpin", check=False)
+    check_promise("stop that node" in result.text, f"unpin says {result.text!r}")
+    cluster.stop_nodes("node1")
+    cluster.run_pin_command("node1", "unpin")
+    run_command("rm", "-r", cluster.nodes["node1"].mapped_directory)
+
+
+@register_case()
+def packaged_unit_pins_disk():
+    """The disk stays pinned after a stop. `qvol format` unpins it, and the next start pins it again."""
+    cluster = RoutedCluster()
+    host = SystemdHost(cluster)
+
+    def check_pinned():
+        is_pinned = wait_until(
+            lambda: (cluster.get_host("spare").get("disk") or {}).get("is_pinned"), 20
+        )
+        check_promise(is_pinned, host.run_shell("journalctl -o cat -u qvol-pin"))
+
+    host.join_cluster()
+    check_pinned()
+    host.run_shell("systemctl stop qvol.socket qvol")
+    text = host.run_shell("rm -r /var/lib/qvol/mapped", check=False)
+    check_promise("not permitted" in text, f"rm says {text!r}")
+    host.run_shell(
+        "qvol format && touch /var/lib/qvol/mapped/unpinned && systemctl start qvol"
+    )
+    cluster.wait_for_hosts(4)
+    check_pinned()

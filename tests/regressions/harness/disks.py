@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .blocks import BLOCK_SIZE, MIB
 from .processes import cleanup_stack, create_directory, run_command, start_process
-from .verdicts import Skipped, require_condition
+from .verdicts import require_condition
 
 # Never enable fast_commit: replaying it over large sparse files can lock up the kernel.
 MKFS_COMMANDS = {
@@ -24,8 +24,7 @@ class LoopDisk:
 
     def __init__(self, size, file_system="ext4", is_volatile=False):
         for path in ["/dev/loop-control"] + ["/dev/fuse"] * is_volatile:
-            if not os.path.exists(path):
-                raise Skipped(f"{path} does not exist")
+            assert os.path.exists(path), f"{path} does not exist"
         directory = create_directory()
         self.mount_point, self.backing_directory = (
             directory / "mount",
@@ -65,6 +64,20 @@ class LoopDisk:
         run_command(*MKFS_COMMANDS[file_system].split(), self.device)
         run_command("mount", self.device, self.mount_point)
 
+    def unmount(self):
+        """The kernel closes an exited node's files with a delay."""
+        require_condition(
+            lambda: (
+                run_command("umount", self.mount_point, check=False).returncode == 0
+            ),
+            30,
+            "the unmount",
+        )
+
+    def remount(self, options):
+        self.unmount()
+        run_command("mount", "-o", options, self.device, self.mount_point)
+
     def send_command(self, command):
         with open(self.backing_directory / "control", "r+b", buffering=0) as file:
             file.write(command.encode())
@@ -74,13 +87,7 @@ class LoopDisk:
             return file.read(1) == b"1"
 
     def restore_power(self):
-        require_condition(
-            lambda: (
-                run_command("umount", self.mount_point, check=False).returncode == 0
-            ),
-            30,
-            "the unmount",
-        )
+        self.unmount()
         run_command("blockdev", "--flushbufs", self.device, check=False)
         self.send_command("restore")
         run_command("mount", self.device, self.mount_point)

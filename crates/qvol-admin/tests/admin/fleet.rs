@@ -51,6 +51,7 @@ impl Fleet {
                 shards: Default::default(),
                 boot_number: 1,
                 marker: Default::default(),
+                is_pinned: true,
                 space: DiskSpace {
                     capacity_bytes: 12 << 40,
                     free_bytes: 3 << 40,
@@ -64,6 +65,7 @@ impl Fleet {
                 resync_limits: ResyncLimits::default(),
                 is_replacement_suspended: false,
                 duplicate_peers: Vec::new(),
+                incompatible_peers: Vec::new(),
                 path_faults: Vec::new(),
                 closed_listeners: Vec::new(),
                 incidents: Vec::new(),

@@ -3,6 +3,7 @@
 use std::{
     cell::RefCell,
     collections::BTreeSet,
+    env,
     ffi::OsStr,
     fs::{self, File},
     os::unix::net::UnixStream,
@@ -41,7 +42,11 @@ pub fn acquire_cluster_permit() -> Arc<File> {
         return permit;
     }
     let permit_count = thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_CLUSTER);
-    let directory = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    // `tests/run.py` has already reserved the cores, so its tests lock in their own directories.
+    let directory = match env::var_os("QVOL_TEST_HAS_CORES") {
+        Some(_) => env::temp_dir(),
+        None => env!("CARGO_TARGET_TMPDIR").into(),
+    };
     loop {
         for index in 0..permit_count {
             let file = File::create(directory.join(format!("cluster-{index}.lock"))).unwrap();
@@ -70,6 +75,11 @@ pub struct NodeInfo {
 }
 
 impl NodeInfo {
+    /// Returns the path of `wal`, `data-0` or another file of the storage engine.
+    pub fn get_storage_path(&self, name: &str) -> PathBuf {
+        self.data_dir.join(qvol_storage::MAPPED_DIRECTORY).join(name)
+    }
+
     pub fn read_log(&self) -> String {
         fs::read_to_string(&self.log_file).unwrap()
     }

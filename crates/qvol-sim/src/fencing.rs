@@ -188,29 +188,27 @@ impl<'a> Fencing<'a> {
         ticks.filter(|other| *other > tick).min()
     }
 
-    /// Panics if a guest has written with outdated memory, or has lost the role without a command.
-    pub fn check_guests(&self) {
+    /// Fails if a guest has written with outdated memory, or has lost the role without a command.
+    pub fn check_guests(&self) -> Result<(), String> {
         let is_guest = |client| self.history.get_client(client).identity.is_guest();
         for (&guest, &first_write) in
             self.first_client_writes.iter().filter(|(it, _)| is_guest(**it))
         {
             let outdated_at = self.find_outdated_tick(guest).unwrap_or(Tick::MAX);
-            for (write, _) in self.acknowledged.iter().filter(|(write, _)| write.client == guest) {
-                assert!(
-                    write.ticks.start < outdated_at,
-                    "a guest with outdated memory wrote {write:?}"
-                );
+            let mut writes = self.acknowledged.iter().map(|(write, _)| write);
+            if let Some(write) =
+                writes.find(|it| it.client == guest && it.ticks.start > outdated_at)
+            {
+                return Err(format!("a guest with outdated memory wrote {write:?}"));
             }
-            if let Some(tick) = self.find_displacement(guest, first_write) {
-                let mut commands = self.list_fencing_commands();
-                assert!(
-                    commands
-                        .any(|it| it.started_at < tick
-                            && it.decided_at > self.first_requests[&guest]),
-                    "client{guest} was displaced without a command"
-                );
+            if let Some(tick) = self.find_displacement(guest, first_write)
+                && !(self.list_fencing_commands())
+                    .any(|it| it.started_at < tick && it.decided_at > self.first_requests[&guest])
+            {
+                return Err(format!("client{guest} was displaced without a command"));
             }
         }
+        Ok(())
     }
 }
 

@@ -16,7 +16,9 @@ impl World {
             if let Err(reason) = self.history.check_linearizability(id, &writes) {
                 panic!("volume{volume} is not linearizable: {reason}");
             }
-            Fencing::new(&self.history, id).check_guests();
+            if let Err(reason) = Fencing::new(&self.history, id).check_guests() {
+                panic!("volume{volume}: {reason}");
+            }
         }
         self.history.commands.list_all().for_each(|command| self.check_command(command));
     }

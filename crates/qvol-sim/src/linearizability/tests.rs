@@ -3,25 +3,31 @@
 use std::time::Duration;
 
 use qvol_core::{
-    Call, Command, CommandAction, CommandId, CommandOutcome, ConnectionId, NodeId, VolumeCall,
+    Call, Command, CommandAction, CommandId, CommandOutcome, ConnectionId, IoError, VolumeCall,
     VolumeConfig, VolumeId, VolumeLocation,
 };
 
-use crate::{Access, ClientIdentity, ClientIndex, Outcome, Value, history::History};
+use crate::{
+    Access, ClientIdentity, ClientIndex, Outcome, Value, fencing::Fencing, history::History,
+};
 
 const VOLUME: VolumeId = VolumeId(0);
 
 #[derive(Clone, Copy)]
 enum Step {
-    /// Opens the next connection, of this client to this node. Clients 0 and 1 have no ID.
+    /// Opens the next connection, of this client to this node. Clients 0 and 1 are plain, and 2 and 3 are guests.
     Connect(ClientIndex, u64),
     /// Each names a connection.
     Write(u64),
     Zero(u64),
     Abandon(u64),
     Hold(u64),
-    /// With the client that it names, and whether it is done, has failed, or has no outcome.
-    Handover(Option<ClientIndex>, Option<bool>),
+    /// A write that fails with EPERM.
+    Refuse(u64),
+    /// With whether it is done, has failed, or has no outcome.
+    Handover(Option<bool>),
+    /// Makes the first client a destination of the second.
+    Migrate(ClientIndex, ClientIndex),
 }
 
 use Step::*;
@@ -34,10 +40,9 @@ fn run_request(history: &mut History, connection: u64, access: Access, outcome: 
     history.requests[index].value
 }
 
-fn run_handover(history: &mut History, client: Option<ClientIndex>, is_done: Option<bool>) {
+fn run_handover(history: &mut History, is_done: Option<bool>) {
     let tick = history.advance_tick();
-    let client = client.map(|client| history.get_client(client).identity.build_client_id(client));
-    let action = CommandAction::Handover { to: None, client };
+    let action = CommandAction::Handover { guest_id: "new".into() };
     let command = Command { id: CommandId(tick), expected_version: Default::default(), action };
     let location = VolumeLocation::from(&VolumeConfig::default());
     let call = Call::Volume(location, VolumeCall::Command(command));
@@ -49,43 +54,45 @@ fn run_handover(history: &mut History, client: Option<ClientIndex>, is_done: Opt
     }
 }
 
-/// Runs `steps` in sequence. Returns for each write, and first for the initial zeroes, whether a read
-/// may then return its value.
+/// Runs `steps` in sequence. Also returns the initial zeroes' value, and that of each write.
+fn build_history(steps: &[Step]) -> (History, Vec<Value>) {
+    let (mut history, mut values) = (History::default(), vec![0]);
+    for label in [None, None, Some(2), Some(3)] {
+        history.add_client(ClientIdentity { label, is_pinned: true, ..Default::default() });
+    }
+    for step in steps {
+        let mut run_write = |connection, access, outcome| {
+            values.push(run_request(&mut history, connection, access, outcome))
+        };
+        match *step {
+            Write(connection) => run_write(connection, Access::Write, Outcome::Written),
+            Zero(connection) => run_write(connection, Access::Zero, Outcome::Written),
+            Abandon(connection) => run_write(connection, Access::Write, Outcome::Abandoned),
+            Refuse(connection) => {
+                run_write(connection, Access::Write, Outcome::Failed(IoError::NotWriter))
+            }
+            Connect(client, node) => {
+                let connection = history.add_connection(client, node as usize);
+                history.record_handshake(connection, VOLUME);
+            }
+            Hold(connection) => history.record_hold(ConnectionId(connection)),
+            Handover(is_done) => run_handover(&mut history, is_done),
+            Migrate(destination, source) => history.record_source(destination, source),
+        }
+    }
+    (history, values)
+}
+
+/// Returns for each value of [`build_history`] whether a read may then return it.
 fn list_readable(steps: &[Step]) -> Vec<bool> {
-    let build_history = || {
-        let (mut history, mut values) = (History::default(), vec![0]);
-        for label in [None, None, Some(2), Some(3)] {
-            history.add_client(ClientIdentity { label, ..Default::default() });
-        }
-        for step in steps {
-            let (connection, access, outcome) = match *step {
-                Write(connection) => (connection, Access::Write, Outcome::Written),
-                Zero(connection) => (connection, Access::Zero, Outcome::Written),
-                Abandon(connection) => (connection, Access::Write, Outcome::Abandoned),
-                Connect(client, node) => {
-                    let connection = history.add_connection(client, node as usize, NodeId(node));
-                    history.record_handshake(connection, VOLUME);
-                    continue;
-                }
-                Hold(connection) => {
-                    history.record_hold(ConnectionId(connection));
-                    continue;
-                }
-                Handover(client, is_done) => {
-                    run_handover(&mut history, client, is_done);
-                    continue;
-                }
-            };
-            values.push(run_request(&mut history, connection, access, outcome));
-        }
-        (history, values)
-    };
     let is_readable = |value: Value| {
-        let (mut history, _) = build_history();
+        let (mut history, _) = build_history(steps);
         run_request(&mut history, 0, Access::Read, Outcome::Read(vec![Some(value)]));
-        history.check_linearizability(VOLUME, &history.list_bounded_writes(VOLUME)).is_ok()
+        let fencing = Fencing::new(&history, VOLUME);
+        history.check_linearizability(VOLUME, &fencing.list_bounded_writes()).is_ok()
+            && fencing.check_guests().is_ok()
     };
-    build_history().1.into_iter().map(is_readable).collect()
+    build_history(steps).1.into_iter().map(is_readable).collect()
 }
 
 fn is_accepted(steps: &[Step]) -> bool {
@@ -112,49 +119,48 @@ fn an_abandoned_write_may_land_until_a_successor_has_written() {
 
 #[test]
 fn a_held_write_never_replaces_that_of_another_client_or_a_later_connection() {
-    let earlier = [Connect(3, 1), Connect(2, 0), Hold(1), Abandon(1), Write(0), Write(0)];
+    let earlier = [Connect(0, 1), Connect(2, 0), Hold(1), Abandon(1), Write(0), Write(0)];
     assert_eq!(list_readable(&earlier), [false, false, false, true]);
     let later = [Connect(2, 0), Hold(0), Abandon(0), Connect(2, 0), Write(1), Write(1)];
     assert_eq!(list_readable(&later), [false, false, false, true]);
 }
 
 #[test]
-fn only_plain_clients_of_one_frontend_share_the_role() {
+fn only_a_tool_writes_again_after_another_client_has() {
     let alternate = |first, second| is_accepted(&[first, second, Write(0), Write(1), Write(0)]);
     assert!(alternate(Connect(0, 0), Connect(1, 0)));
-    assert!(!alternate(Connect(0, 0), Connect(1, 1)));
     assert!(!alternate(Connect(2, 0), Connect(3, 0)));
     assert!(!alternate(Connect(2, 0), Connect(0, 0)));
 }
 
 #[test]
-fn a_displaced_guest_writes_again_only_after_a_handover_to_it() {
-    let resume = |step| {
-        is_accepted(&[
-            Connect(2, 0),
-            Connect(3, 1),
-            Write(0),
-            Write(1),
-            step,
-            Connect(2, 1),
-            Write(2),
-        ])
-    };
-    assert!(resume(Handover(Some(2), Some(true))) && resume(Handover(Some(2), None)));
-    assert!(!resume(Handover(Some(2), Some(false))));
-    assert!(!resume(Handover(Some(3), Some(true))) && !resume(Handover(None, Some(true))));
+fn a_destination_inherits_outdated_memory() {
+    let start = [Connect(2, 0), Connect(0, 0), Connect(3, 1), Migrate(3, 2), Write(0)];
+    assert!(is_accepted(&[&start[..], &[Write(2)]].concat()));
+    assert!(!is_accepted(&[&start[..], &[Write(1), Write(2)]].concat()));
 }
 
 #[test]
-fn a_handover_that_is_done_has_fenced_the_writer() {
-    let resume =
-        |is_done| is_accepted(&[Connect(2, 0), Write(0), Handover(None, is_done), Write(0)]);
-    assert!(!resume(Some(true)));
-    assert!(resume(Some(false)) && resume(None));
+fn a_guest_loses_the_role_only_by_a_command() {
+    assert!(!is_accepted(&[Connect(2, 0), Write(0), Refuse(0)]));
+    assert!(is_accepted(&[Connect(2, 0), Write(0), Handover(None), Refuse(0)]));
 }
 
 #[test]
-fn a_plain_clients_held_write_may_land_until_a_rival_for_the_role_has_written() {
+fn a_handover_that_is_done_has_fenced_the_writer_and_its_destination() {
+    for client in [0, 2] {
+        let resume =
+            |is_done| is_accepted(&[Connect(client, 0), Write(0), Handover(is_done), Write(0)]);
+        assert!(!resume(Some(true)));
+        assert!(resume(Some(false)) && resume(None));
+    }
+    let start = [Connect(2, 0), Handover(Some(true)), Connect(3, 1)];
+    assert!(is_accepted(&[&start[..], &[Write(1)]].concat()));
+    assert!(!is_accepted(&[&start[..], &[Migrate(3, 2), Write(1)]].concat()));
+}
+
+#[test]
+fn a_plain_clients_held_write_may_land_until_another_group_has_written() {
     let is_readable = |other| {
         let connections = [other, Connect(0, 0), Hold(1)];
         list_readable(&[&connections[..], &[Abandon(1), Write(0), Write(0)]].concat())[1]

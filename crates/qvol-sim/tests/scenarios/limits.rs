@@ -10,7 +10,7 @@ use qvol_storage::{DeviceCosts, EngineOptions};
 
 use crate::{
     cluster::*,
-    writer_role::{build_tcp_guest, hand_over, start_writer},
+    writer_role::{PLAIN_TCP, hand_over, start_writer},
 };
 
 const MIB: u64 = 1 << 20;
@@ -219,6 +219,7 @@ fn a_throttled_write_of_a_fenced_writer_is_never_applied() {
     let fence = cluster.build_command(VOLUME, CommandAction::FenceWriter);
     assert_eq!(send_command(&mut cluster, fence), CommandOutcome::Done);
     let value = cluster.read_via(D, 255);
+    cluster.run_until(TIMEOUT, |world| world.get_config(VOLUME).writer.readers.len() == 1);
     set_limits(&mut cluster, VOLUME, limit_requests(0));
     cluster.run_for(SECOND);
     assert_eq!(cluster.read_via(D, 255), value);
@@ -329,7 +330,7 @@ fn a_read_does_not_wait_for_the_backlog_of_another_client_on_its_frontend() {
 fn changes_of_the_writer_do_not_starve_limited_reads_beside_a_fence() {
     let cluster = &mut start_cluster();
     let reader = cluster.connect(A);
-    let fenced = start_writer(cluster, A, build_tcp_guest(1, 10));
+    let fenced = start_writer(cluster, A, PLAIN_TCP);
     hand_over(cluster);
     cluster.remove_client(fenced);
     set_limits(cluster, VOLUME, limit_requests(20));

@@ -40,6 +40,7 @@ fn a_handshake_leaves_a_volume_that_is_deleted_out_of_its_reach() {
     let statuses = cluster.intercept(Action::Drop, ANY, &[C], is_status);
     let client = cluster.add_client(C, VOLUME);
     cluster.wait_for_match(statuses);
+    cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).writer.readers.is_empty());
     cluster.partition(&[A, B], &[C]);
     let successor = replace_volume(&mut cluster);
     cluster.remove_rules(&[statuses]);

@@ -11,6 +11,7 @@ use crate::{
         get_condition, leave_commits_only_on_a, lose_write_below_the_commit_index,
         run_divergent_scenario, write_via,
     },
+    writer_role::hand_over,
 };
 
 /// Stops A with an acknowledged write to X that only its tail has, and lets B and C continue without
@@ -38,6 +39,7 @@ fn leave_write_only_in_tail_of_a(cluster: &mut Cluster, witness: NodeIndex) -> M
     }
     cluster.restore_snapshot(snapshot);
     [B, C].into_iter().for_each(|node| cluster.start_node(node));
+    hand_over(cluster);
     write_via(cluster, B, Y);
     cluster.remove_rules(&isolation);
     cluster.run_for(TIMEOUT);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use qvol_core::Epoch;
 
-use crate::cluster::*;
+use crate::{cluster::*, writer_role::hand_over};
 
 fn list_epochs(cluster: &Cluster, rule: RuleId) -> BTreeSet<Epoch> {
     let addresses =
@@ -41,6 +41,7 @@ fn an_entry_below_the_pruned_history_is_never_applied() {
         let index = cluster.get_tail(cluster.get_member(A))[0].index;
         cluster.cut_power(A);
         cluster.remove_rules(&[appends]);
+        hand_over(cluster);
         alternate_controller(cluster, [B, C]);
         assert_eq!(cluster.get_config(VOLUME).epoch_history.get_epoch(index), None);
 
@@ -111,6 +112,7 @@ fn a_node_that_takes_over_again_on_old_pre_votes_uses_a_new_epoch() {
         cluster.wait_for_match(prepares);
         cluster.run_for(from_millis(100));
         cluster.remove_rules(&[pre_votes]);
+        hand_over(cluster);
         cluster.attach_writer(E);
         assert!(list_epochs(cluster, prepares).iter().all(|epoch| *epoch > old_epoch));
         assert!(!cluster.is_applied(write));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::cluster::*;
+use crate::{cluster::*, writer_role::hand_over};
 
 const PAUSE: Duration = from_millis(20_000);
 
@@ -77,6 +77,7 @@ fn a_client_that_stays_on_the_zombie_continues() {
 fn supersede_client_on_a(cluster: &mut Cluster) -> (ClientIndex, ClientIndex, [Value; 2]) {
     let old_client = cluster.attach_writer(A);
     let zombie = pause_controller_on_a(cluster, old_client);
+    hand_over(cluster);
     let client = cluster.attach_writer(B);
     let values = [X, Y].map(|block| cluster.write(client, block));
     cluster.run_for(PAUSE);
@@ -106,6 +107,7 @@ fn a_reader_on_the_frontend_of_a_displaced_writer_continues() {
         let reader = cluster.connect(A);
         let isolation = cluster.partition(&[A], ANY);
         let pending_read = cluster.start_read(reader, Y);
+        hand_over(cluster);
         let client = cluster.attach_writer(B);
         let value = cluster.write(client, X);
 
@@ -161,6 +163,7 @@ fn a_delayed_write_of_a_displaced_frontend_is_rejected_under_the_same_epoch() {
         }
         let write = cluster.start_write(old_client, X);
         let epoch_count = cluster.count_epochs(VOLUME);
+        hand_over(cluster);
         let client = cluster.connect(A);
         let value = cluster.write(client, X);
 

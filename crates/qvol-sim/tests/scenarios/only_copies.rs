@@ -167,6 +167,7 @@ fn without_a_rollback_an_absent_voter_drops_its_tail_and_is_deleted_once_replace
             cluster.remove_client(client);
             cluster.remove_rules(&[appends]);
             [B, C].into_iter().for_each(|node| cluster.restart(node));
+            hand_over(cluster);
             write_via(cluster, B, Y);
             if is_replaced {
                 replace_a_with_d(cluster);
@@ -193,6 +194,7 @@ fn a_write_that_only_a_tail_holds_is_kept_if_its_controller_ran_100_ms_longer() 
             cluster.remove_client(client);
             cluster.restore_snapshot(snapshot);
             [B, C].into_iter().for_each(|node| cluster.start_node(node));
+            hand_over(cluster);
             write_via(cluster, B, Y);
             assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged));
         });

@@ -562,12 +562,19 @@ impl Controller {
     fn advance_changes(&mut self, context: &mut Context) {
         let Self { replication, membership, role, sessions, health, reads, calls, .. } = self;
         membership.advance(context, replication, calls.get_count() > 0);
-        let build_status = &|context: &Context,
-                             replication: &Replication,
-                             membership: &Membership| {
-            let absences = membership.get_absences();
-            health.build_status(context, replication, sessions, absences, reads.get_failed_count())
-        };
+        let untagged_writer = role.find_untagged_writer(context);
+        let build_status =
+            &|context: &Context, replication: &Replication, membership: &Membership| {
+                let absences = membership.get_absences();
+                let status = health.build_status(
+                    context,
+                    replication,
+                    sessions,
+                    absences,
+                    reads.get_failed_count(),
+                )?;
+                Some(VolumeStatus { untagged_writer, ..status })
+            };
         let mut target = CallTarget { replication, membership, role, sessions, build_status };
         calls.advance(context, &self.confirmations, &mut target);
     }

@@ -1,6 +1,7 @@
 """The faults of the migration matrices. The source is on node4, and the destination on node5."""
 
 import itertools
+import signal
 import time
 
 from harness.guests import (
@@ -35,12 +36,13 @@ def list_variants(steps, faults):
 class Fault:
     """Owns a cluster in which the source and the destination are separate machines.
 
-    `crash` kills both of their nodes, and `partition` cuts both off. `takeover` kills the controller.
+    `crash` kills both of their nodes, and `partition` cuts both off. `takeover` pauses the
+    controller until another has served, so that every connection stays open.
     `reset` resets their clients' connections, and `proxy` closes them in order, as an exit does.
     """
 
     def __init__(self, kind):
-        self.kind, self.proxies, self.failed_nodes = kind, {}, ()
+        self.kind, self.proxies, self.killed_nodes = kind, {}, ()
         self.cluster = start_cluster(5, {"wal_size": "8MiB", **SHORT_WRITER_WAIT})
         self.group_ids = {}
         for node in (SOURCE, DESTINATION):
@@ -58,9 +60,15 @@ class Fault:
     def inject(self, nodes=(SOURCE, DESTINATION)):
         cluster = self.cluster
         if self.kind == "takeover":
-            nodes = [cluster.show_volume()["controller"]]
-        if self.kind in ("crash", "takeover"):
-            self.failed_nodes = nodes
+            controller = cluster.show_volume()["controller"]
+            cluster.signal_nodes(signal.SIGSTOP, controller)
+            with cluster.connect_client(
+                "node2" if controller == "node1" else "node1"
+            ) as client:
+                client.read_label(1)
+            cluster.signal_nodes(signal.SIGCONT, controller)
+        elif self.kind == "crash":
+            self.killed_nodes = nodes
             cluster.kill_nodes(*nodes)
         elif self.kind == "partition":
             set_firewall_rules(
@@ -81,5 +89,5 @@ class Fault:
 
     def end(self):
         set_firewall_rules()
-        self.cluster.start_nodes(*self.failed_nodes)
+        self.cluster.start_nodes(*self.killed_nodes)
         self.cluster.wait_for_hosts()

@@ -52,7 +52,10 @@ def guest_survives(variant):
     if fault_step == "overtaken":
         check_io(guest, "aio_write -P 2 0 4k")
         finish_step("overtaken")
-    source.quit_process()
+        # A fenced QEMU that has lost its connection cannot flush, so libvirt kills it.
+        source.kill_process()
+    else:
+        source.quit_process()
     finish_step("exited")
     check_io(guest, "aio_read -P 2 0 4k", "aio_write -P 3 0 4k")
 

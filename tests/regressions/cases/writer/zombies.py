@@ -48,15 +48,14 @@ def handover_fences_guest(variant):
             )
 
     fault.inject()
-    nodes = [it for it in ("node1", "node2", "node3") if it not in fault.failed_nodes]
-    guest = Qemu(get_arguments(cluster, nodes[0], transport, "handover disk"), ())
-    check_revocation(nodes[1])
+    guest = Qemu(get_arguments(cluster, "node1", transport, "handover disk"), ())
+    check_revocation("node2")
     check_io(guest, "aio_read -P 1 0 4k", "aio_write -P 2 0 4k")
-    guest = migrate_guest(cluster, guest, nodes[1], transport)
+    guest = migrate_guest(cluster, guest, "node2", transport)
     check_io(guest, "aio_write -P 2 0 4k")
     # The role is free from now on, so only the handover stops the zombies.
     guest.quit_process()
-    check_revocation(nodes[1])
+    check_revocation("node2")
     fault.end()
     for zombie in zombies:
         check_write_fails(zombie)

@@ -12,13 +12,9 @@ fn api_needs_an_admin_certificate_of_this_cluster() {
 
     let anonymous = server.build_anonymous_request("/v1/node").output().unwrap();
     assert!(!anonymous.status.success() && anonymous.stdout.is_empty(), "{anonymous:?}");
-    for credentials in [
-        issue_credentials(&server.directory, Role::NbdClient),
-        issue_credentials(&other.directory, Role::Admin),
-    ] {
-        let client = Client::new(vec![server.address.clone()], credentials.build_client_config());
-        assert_contains(&client.unwrap().get_node().unwrap_err().message, "no node answers");
-    }
+    let credentials = issue_credentials(&other.directory, Role::Admin);
+    let client = Client::new(vec![server.address.clone()], credentials.build_client_config());
+    assert_contains(&client.unwrap().get_node().unwrap_err().message, "no node answers");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, process::Command, time::Duration};
 
-use qvol_core::{AttachmentStatus, VolumeState};
+use qvol_core::{AttachmentStatus, ClientRecord, Successor, VolumeState, WriterState};
 
 use crate::{assert_contains, fleet::Fleet, run_command, server::TestServer, usage::build_usage};
 
@@ -23,6 +23,22 @@ fn scrape_node_with_every_fault() -> String {
     for index in 0..3 {
         fleet.get_replica(index, "doubted").condition = qvol_core::ReplicaCondition::Copied;
     }
+    fleet.add_volume("contended", [0, 1, 2]);
+    let controller = fleet.get_controller("contended");
+    controller.untagged_writer = Some([192, 0, 2, 3].into());
+    let build_record = |client: &str| ClientRecord {
+        client: client.parse().unwrap(),
+        session: Default::default(),
+        machine: Default::default(),
+        connection: Default::default(),
+    };
+    std::sync::Arc::make_mut(&mut controller.config).writer = WriterState {
+        guest_id: Some("vm".into()),
+        holders: vec![build_record("vm+1@192.0.2.1")],
+        successor: Some(Successor { name: "vm+2".parse().unwrap(), record: None }),
+        fences: vec![build_record("vm@192.0.2.2"), build_record("vm+1@192.0.2.2")],
+        ..WriterState::default()
+    };
     fleet.add_volume("fine", [0, 1, 2]);
     fleet.add_volume("busy", [0, 1, 2]);
     fleet.get_controller("busy").usage = Some(build_usage(20, 4096));
@@ -60,6 +76,10 @@ fn only_volumes_in_use_or_with_a_fault_have_series() {
         r#"qvol_volume_stall_seconds{volume="degraded"} 12.0"#,
         r#"qvol_volume_writer_displaced{volume="degraded"} 1.0"#,
         r#"qvol_volume_without_voters{volume="doubted"} 1.0"#,
+        r#"qvol_volume_fences{volume="contended"} 2.0"#,
+        r#"qvol_volume_migration_declared{volume="contended"} 1.0"#,
+        r#"qvol_volume_migration_blockers{volume="contended"} 1.0"#,
+        r#"qvol_volume_untagged_writer{volume="contended"} 1.0"#,
     ];
     assert_eq!(volume_series, expected);
     assert_contains(&text, r#"qvol_nbd_latency_seconds_bucket{le="0.001",operation="write"} 0"#);

@@ -143,7 +143,7 @@ for handle in first, second, first: handle.pwrite(bytes(4096), 0)";
 fn build_domain(exports: &[String; 3]) -> String {
     let [root, data, image] = exports;
     format!(
-        "<domain>\n <!-- kept -->\n <devices>\n  <disk><source protocol='nbd' name='{root}'/></disk>\
+        "<domain>\n <!-- kept -->\n <devices>\n  <disk><source protocol='nbd' name='{root}'><reconnect delay='9'/></source></disk>\
          <disk><source name=\"{data}\" protocol='nbd'/></disk>\
          <disk><source protocol='nbd' name='{image}'/><readonly/></disk></devices>\n</domain>\n"
     )

@@ -177,6 +177,12 @@ wait
         os.kill(int(self.get_init_pid()), signal.SIGKILL)
         self.process.wait()
 
+    def kill_qemu(self):
+        pid = self.get_path("run/libvirt/qemu/vm.pid").read_text().strip()
+        run_command(
+            "nsenter", "--target", self.get_init_pid(), "--pid", "kill", "-KILL", pid
+        )
+
     def build_virsh_command(self, command):
         return [
             *("nsenter", "--target", self.get_init_pid(), "--mount", "--pid", "--root"),

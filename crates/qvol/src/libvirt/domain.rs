@@ -13,6 +13,7 @@ pub struct DomainDisk {
     /// The disk is read-only, or the source is one of its backing stores.
     pub is_read_only: bool,
     pub is_tcp: bool,
+    pub has_reconnect: bool,
 }
 
 pub struct Domain {
@@ -36,6 +37,8 @@ fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, Range<usize>)> 
         is_read_only: find_child(disk, "readonly").is_some()
             || source.ancestors().any(|ancestor| ancestor.has_tag_name("backingStore")),
         is_tcp: transport != Some("unix"),
+        has_reconnect: find_child(source, "reconnect")
+            .is_some_and(|it| it.attribute("delay").is_some_and(|delay| delay != "0")),
     };
     Some((disk, name.range_value()))
 }

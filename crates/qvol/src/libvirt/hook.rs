@@ -2,7 +2,7 @@
 
 use std::io;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use qvol_admin::Client;
 
 use super::domain::{Domain, DomainDisk};
@@ -48,14 +48,25 @@ fn declare_migrations(
     mut domain: Domain,
     disks: &[DomainDisk],
 ) -> anyhow::Result<()> {
-    for DomainDisk { export, is_read_only, .. } in disks {
+    for DomainDisk { export, is_read_only, is_tcp, has_reconnect } in disks {
+        let selector = export.to_selector();
         // Guests share a volume until it has a guest ID, which a declaration would give it.
-        if !is_read_only
-            || client.get_version(&export.to_selector())?.guest_id.as_ref()
-                == Some(&export.guest.id)
+        if *is_read_only && client.get_version(&selector)?.guest_id != Some(export.guest.id.clone())
         {
-            domain.rename_export(export, &client.declare_migration(export)?);
+            continue;
         }
+        let destination = client.declare_migration(export)?;
+        // A node closes a TCP destination's connection at its first write, which could be a late one.
+        if destination != *export && *is_tcp && !(*has_reconnect || *is_read_only) {
+            client.cancel_migration(&selector, Some(&destination.guest))?;
+            bail!(
+                "cannot migrate {}: its TCP disk has no <reconnect delay>, so the guest would pause \
+                 at its first write on the destination. Add that element, which needs libvirt 9.2, or \
+                 use the Unix socket of `qvol attach`",
+                export.volume_name
+            );
+        }
+        domain.rename_export(export, &destination);
     }
     print_text(domain.format_xml())
 }

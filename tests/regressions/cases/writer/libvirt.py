@@ -10,6 +10,7 @@ from harness.verdicts import check_promise, register_case, require_condition, wa
 
 # libvirt 9.0 cannot reconnect an NBD disk, so its guests use `qvol attach`.
 SUITES = {"9.0": "bookworm", "11.3": "trixie"}
+TCP_ENDPOINT = "--node node3 --tcp"
 MOVE = "--live --persistent --undefinesource"
 register_libvirt_case = register_case(*SUITES, timeout=300, core_count=3)
 
@@ -36,7 +37,7 @@ class Site:
                 cluster.read_json(f"volume uri {name} {options}")["libvirt_xml"]
             )
         disks[-1] = disks[-1].replace("</disk>", "<readonly/></disk>")
-        if "--tcp" in endpoint:
+        if endpoint == TCP_ENDPOINT:
             # The hosts have one address, so they would be one client under a guest's name.
             disks[-1] = re.sub(r"@[\w-]+", "", disks[-1])
         self.domain_path = write_domain("vm", "\n".join(disks))
@@ -73,7 +74,8 @@ def format_migration(destination, options=MOVE, name="vm"):
     return f"migrate {options} {name} {destination.uri} tcp://127.0.0.1"
 
 
-def cancel_migration(cluster, source, destination):
+def abort_migration(cluster, source, destination, abort):
+    """Calls `abort` during the transfer."""
     source.run_virsh("migrate-setspeed vm 1")
     process = start_process(*source.build_virsh_command(format_migration(destination)))
     require_condition(
@@ -82,11 +84,11 @@ def cancel_migration(cluster, source, destination):
         "the transfer",
     )
     assert cluster.show_volume()["successor"]["client"]
-    source.run_virsh("domjobabort vm")
+    abort()
     assert process.wait(60) != 0
     source.run_virsh("migrate-setspeed vm 10000")
     has_ended = wait_until(lambda: cluster.show_volume()["successor"] is None, 10)
-    check_promise(has_ended, f"after the cancellation, {has_ended=} for the successor")
+    check_promise(has_ended, f"after the abort, {has_ended=} for the successor")
 
 
 @register_libvirt_case
@@ -117,7 +119,9 @@ def cancellation_and_restore(version):
     """The saved image has the name that the migration gave the guest."""
     site = Site(version)
     first, second = site.start_guest()
-    cancel_migration(site.cluster, first, second)
+    abort_migration(
+        site.cluster, first, second, lambda: first.run_virsh("domjobabort vm")
+    )
     first.wait_for_progress()
     first.run_virsh(format_migration(second))
     second.run_virsh("managedsave vm")
@@ -129,12 +133,23 @@ def cancellation_and_restore(version):
     site.verify_disk(first)
 
 
-@register_libvirt_case
-def cancellation_over_tcp(version):
-    """Only the hook can tell the cluster that the destination has exited. The source then restarts."""
-    site = Site(version, "--node node3 --tcp")
+@register_case(timeout=300, core_count=3)
+def tcp_disk_without_reconnection():
+    """Its guest would pause after the switchover, so the hook refuses."""
+    site = Site("9.0", TCP_ENDPOINT)
     first, second = site.start_guest()
-    cancel_migration(site.cluster, first, second)
+    first.check_virsh_fails(format_migration(second), "<reconnect delay>")
+    successor = site.cluster.show_volume()["successor"]
+    check_promise(successor is None, f"after the refusal, {successor=}")
+    site.verify_disk(first)
+
+
+@register_case(timeout=300, core_count=3)
+def tcp_destination_is_killed():
+    """Only the hook can tell the cluster that the destination has exited. The source then restarts."""
+    site = Site("11.3", TCP_ENDPOINT)
+    first, second = site.start_guest()
+    abort_migration(site.cluster, first, second, second.kill_qemu)
     first.run_virsh("destroy vm")
     site.start_guest()
     first.run_virsh(format_migration(second))

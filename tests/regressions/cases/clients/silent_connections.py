@@ -1,14 +1,13 @@
 """A TCP connection outlasts 40 s in which its client answers nothing, and is closed within 70 s."""
 
 import time
-from pathlib import Path
 
 from harness.blocks import MIB
 from harness.guests import start_cluster
 from harness.nbd_client import READ, NbdClient
 from harness.network import set_firewall_rules
 from harness.processes import run_command
-from harness.verdicts import Skipped, check_promise, register_case, wait_until
+from harness.verdicts import check_promise, register_case, wait_until
 
 ADDRESS = ("127.88.0.4", 10809)
 DROP_RULE = "ip daddr 127.88.0.4 tcp dport 10809 drop"
@@ -21,8 +20,7 @@ def count_server_connections():
 
 @register_case()
 def dead_client_with_unread_reply():
-    if not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists():
-        raise Skipped("TCP_RTO_MAX_MS needs Linux 6.15")
+    """It needs Linux 6.15, for TCP_RTO_MAX_MS."""
     start_cluster()
     client = NbdClient(ADDRESS, "disk@vm")
     client.write(0, b"1" * 8 * MIB)

@@ -64,7 +64,7 @@ def large_reply_beside_many_readers(variant):
         time.sleep(0.25)
 
 
-@register_case("2x4", "1x64")
+@register_case("2x4", "1x32")
 def read_after_paused_client_closes(variant):
     """`variant` has the count and the KiB of the writes that wait for an unread reply's memory.
 

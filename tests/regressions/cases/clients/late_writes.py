@@ -69,8 +69,8 @@ def resend_without_id(variant):
     address = cluster.get_tcp_address("node1")
     proxy = Proxy(address) if variant == "proxy" else None
     first = NbdClient(proxy.address if proxy else address, "disk")
-    second = None if proxy else NbdClient(address, "disk")
     first.write_block(0)
+    second = None if proxy else NbdClient(address, "disk")
     if proxy:
         [connection] = proxy.connections
         connection.is_forwarding.clear()

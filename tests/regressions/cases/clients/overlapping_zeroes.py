@@ -4,6 +4,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.dev_cluster import DevCluster
+from harness.nbd_client import NbdClient
 from harness.processes import run_command, start_process
 from harness.qemu import is_successful
 from harness.verdicts import check_promise, register_case
@@ -25,4 +26,4 @@ def write_zeroes_beside_overlapping_writer(client_count):
         check_promise(is_successful(output), f"qemu-io gave {output!r}")
     closes = cluster.search_logs("closed an NBD connection")
     check_promise(not closes, f"the node logged {closes}")
-    cluster.write_block("node1")
+    NbdClient(cluster.get_tcp_address("node1"), "disk+job").write_block(0)

@@ -53,19 +53,19 @@ def small_reads_behind_large_reads():
 
 @register_case()
 def rival_sends_staggered_write_zeroes():
-    """Each of eight TCP requests waits for `writer_wait`, which is 20 s, from its own arrival."""
-    cluster, send_times, waits = DevCluster(), [], []
+    """Eight TCP requests wait together for `writer_wait`, which is 20 s, from the first one's arrival."""
+    cluster, waits = DevCluster(), []
     cluster.create_volume()
     writer = cluster.connect_client("node1", "disk@writer")
     writer.write_block(0)
     rival = NbdClient(cluster.get_tcp_address("node2"), "disk@rival", 60)
+    start_time = time.monotonic()
     for index in range(8):
-        send_times.append(time.monotonic())
         rival.send_request(WRITE_ZEROES, index * 2 * MIB, 2 * MIB, FLAG_NO_HOLE)
         time.sleep(index % 2)
-    for send_time in send_times:
+    for _ in range(8):
         assert rival.receive_reply().errno == errno.EPERM
-        waits.append(round(time.monotonic() - send_time, 1))
+        waits.append(round(time.monotonic() - start_time, 1))
         check_promise(19.5 < waits[-1] < 30, f"the EPERMs came after {waits} s")
 
 

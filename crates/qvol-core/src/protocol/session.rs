@@ -10,6 +10,10 @@ use crate::{
     VolumeConfig, VolumeId,
 };
 
+/// The read flows with this bit divide one share, and all others another. So no number of readers
+/// takes more than half from a volume's guest.
+pub(crate) const WRITER_FLOW_BIT: u64 = 1;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SessionAddress {
     pub volume: VolumeId,
@@ -35,7 +39,7 @@ pub enum FrontendMessage {
         offset: u64,
         length: u64,
         is_retry: bool,
-        /// Identifies the client within the session.
+        /// Identifies the client within the session. That of a guest or a writer has [`WRITER_FLOW_BIT`].
         flow: u64,
         share: RequestShare,
     },

@@ -1,5 +1,6 @@
 //! The host-wide limit on the memory that NBD requests and unsent replies hold.
 //!
+//! Each volume counts twice here: once for its guest and its writers, and once for its other clients.
 //! A volume may hold a fraction of what is still free. Volumes without a quorum and clients that do
 //! not read therefore get ever smaller shares, and leave room for the others. Only the first request
 //! of a connection can exceed that share. So the last part of the budget is a *reserve*, which admits
@@ -27,8 +28,14 @@ pub const MAX_REGULAR_REQUEST_BYTES: usize = 5 << 20;
 /// A volume whose last large request took longer, as under a rate limit, is slow.
 const SLOW_LATENCY: Duration = Duration::from_millis(500);
 
+type Usage = Rc<VolumeUsage>;
+
 /// Shared by the connections of a volume.
-pub type Usage = Rc<VolumeUsage>;
+#[derive(Clone, Debug, Default)]
+pub struct VolumeShares {
+    readers: Usage,
+    writers: Usage,
+}
 
 #[derive(Debug, Default)]
 pub struct VolumeUsage {
@@ -72,6 +79,8 @@ fn has_room(free_bytes: usize, volume_bytes: usize, bytes: usize) -> bool {
 #[derive(Debug)]
 pub struct Account {
     host: Rc<HostUsage>,
+    shares: VolumeShares,
+    /// One of `shares`.
     volume: Usage,
     held_bytes: usize,
     reserve_lock: Option<Rc<()>>,
@@ -82,10 +91,11 @@ pub struct Account {
 }
 
 impl Account {
-    pub fn new(host: Rc<HostUsage>, volume: Usage) -> Self {
+    pub fn new(host: Rc<HostUsage>, shares: VolumeShares) -> Self {
         Self {
             host,
-            volume,
+            volume: shares.readers.clone(),
+            shares,
             held_bytes: 0,
             reserve_lock: None,
             ticket: None,
@@ -95,8 +105,19 @@ impl Account {
         }
     }
 
-    pub fn get_volume_usage(&self) -> Usage {
-        self.volume.clone()
+    pub fn get_shares(&self) -> VolumeShares {
+        self.shares.clone()
+    }
+
+    /// Moves the connection to the share of its volume's writers, for good.
+    pub fn join_writers(&mut self) {
+        if !Rc::ptr_eq(&self.volume, &self.shares.writers) {
+            let held_bytes = self.held_bytes;
+            self.set_waiting_request(None);
+            self.set_held_bytes(0);
+            self.volume = self.shares.writers.clone();
+            self.set_held_bytes(held_bytes);
+        }
     }
 
     /// Returns a number that the connections of this volume share, while any is open.
@@ -250,7 +271,7 @@ mod tests {
     const LARGEST_REQUEST_BYTES: usize = 33 << 20;
 
     /// Returns a connection that has taken all that it can, in requests of `request_bytes`.
-    fn fill_account(host: &Rc<HostUsage>, volume: Usage, request_bytes: usize) -> Account {
+    fn fill_account(host: &Rc<HostUsage>, volume: VolumeShares, request_bytes: usize) -> Account {
         let mut account = Account::new(host.clone(), volume);
         while account.can_admit(request_bytes) {
             account.set_held_bytes(account.held_bytes + request_bytes);
@@ -269,7 +290,7 @@ mod tests {
 
     #[test]
     fn many_connections_to_one_volume_hold_at_most_half() {
-        let (host, volume) = (Rc::default(), Usage::default());
+        let (host, volume) = (Rc::default(), VolumeShares::default());
         let _stuck: Vec<_> =
             (0..1000).map(|_| fill_account(&host, volume.clone(), LARGEST_REQUEST_BYTES)).collect();
         assert!(Account::new(host.clone(), volume).can_admit(8 << 20));
@@ -278,8 +299,23 @@ mod tests {
     }
 
     #[test]
+    fn a_writer_waits_for_no_reader_of_its_volume() {
+        let (host, volume) = (Rc::<HostUsage>::default(), VolumeShares::default());
+        let mut readers =
+            Vec::from_iter((0..64).map(|_| fill_account(&host, volume.clone(), 4 << 20)));
+        readers.iter_mut().for_each(|reader| reader.set_waiting_request(Some(4 << 20)));
+        let mut writer = Account::new(host.clone(), volume);
+        assert!(!writer.can_admit(4 << 20) && writer.has_predecessor(4 << 20));
+        writer.set_held_bytes(4096);
+        writer.join_writers();
+        assert_eq!(writer.get_volume_bytes(), 4096);
+        writer.set_held_bytes(0);
+        assert!(writer.can_admit(LARGEST_REQUEST_BYTES) && !writer.has_predecessor(4 << 20));
+    }
+
+    #[test]
     fn large_first_requests_of_a_volume_start_in_order() {
-        let (host, volume) = (Rc::<HostUsage>::default(), Usage::default());
+        let (host, volume) = (Rc::<HostUsage>::default(), VolumeShares::default());
         let [mut first, mut second] = [(); 2].map(|()| Account::new(host.clone(), volume.clone()));
         first.set_next_request_kind(true);
         first.set_waiting_request(Some(4 << 20));
@@ -298,7 +334,7 @@ mod tests {
         loads: [(usize, usize, bool); N],
     ) -> [usize; N] {
         const PIECE_BYTES: usize = 64 << 10;
-        let (host, volume) = (Rc::<HostUsage>::default(), Usage::default());
+        let (host, volume) = (Rc::<HostUsage>::default(), VolumeShares::default());
         host.bytes.set(other_bytes);
         let indexes = (0..N).flat_map(|index| std::iter::repeat_n(index, loads[index].0));
         let mut connections = Vec::from_iter(
@@ -332,7 +368,7 @@ mod tests {
         }
         assert!(served_bytes > HOST_LIMIT_BYTES, "served_bytes={served_bytes}");
         drop(connections);
-        assert_eq!(volume.overtaking_bytes.each_ref().map(Cell::get), [0, 0]);
+        assert_eq!(volume.readers.overtaking_bytes.each_ref().map(Cell::get), [0, 0]);
         waits
     }
 

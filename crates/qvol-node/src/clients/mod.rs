@@ -259,8 +259,11 @@ impl Clients {
         self.needs_poll = true;
         let mut others = self.connections.iter().filter_map(|(_, other)| other.get_requests());
         let sibling = others.find(|other| volume.is_some() && other.volume == volume);
-        let volume_usage = sibling.map(|it| it.account.get_volume_usage()).unwrap_or_default();
-        let account = Account::new(self.usage.clone(), volume_usage);
+        let shares = sibling.map(|it| it.account.get_shares()).unwrap_or_default();
+        let mut account = Account::new(self.usage.clone(), shares);
+        if self.connections[index].target.client.is_guest() {
+            account.join_writers();
+        }
         if let Err(reason) =
             self.connections[index].finish_open(id, volume, result, account, node, &self.policy)
         {
@@ -341,11 +344,13 @@ impl Clients {
         let mut stalled = Vec::from_iter(
             serving.filter(|(_, requests)| requests.get_stalled_seconds() >= MIN_EVICTION_SECONDS),
         );
-        // Those that wait for their volumes go last, and only if the whole budget stays short.
+        // Those that wait for their volumes or make progress go last, and only if the whole budget stays short.
+        let is_paused =
+            |it: &Requests| it.is_idle() && it.get_paused_seconds() >= MIN_EVICTION_SECONDS;
         let is_host_full =
             starved.clone().any(|(it, _)| it.get_starved_seconds() >= MIN_EVICTION_SECONDS);
-        stalled.retain(|(_, requests)| is_host_full || requests.is_idle());
-        stalled.sort_by_key(|(_, it)| (!it.is_idle(), Reverse(it.account.get_held_bytes())));
+        stalled.retain(|(_, requests)| is_host_full || is_paused(requests));
+        stalled.sort_by_key(|(_, it)| (!is_paused(it), Reverse(it.account.get_held_bytes())));
         let select_victim = |(Requests { account, .. }, bytes): (&Requests, usize)| {
             let (is_host_full, key) = (account.is_host_full(bytes), account.get_volume_key());
             let position = stalled

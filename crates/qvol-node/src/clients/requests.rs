@@ -104,6 +104,8 @@ pub struct Requests {
     /// For how long the connection has completed no request, while it has held more than a regular one,
     /// or its client has neither read nor sent what it holds.
     stalled_seconds: u32,
+    /// For how long the client has neither read nor sent what the connection holds.
+    paused_seconds: u32,
     /// The client has read or sent something in this second.
     pub has_client_progress: bool,
     /// For how long the next request has found the whole budget short.
@@ -128,6 +130,7 @@ impl Requests {
             charged_bytes: 0,
             liveness_check: volume.map_or(LivenessCheck::Needless, |_| LivenessCheck::Due),
             stalled_seconds: 0,
+            paused_seconds: 0,
             has_client_progress: false,
             starved_seconds: 0,
         }
@@ -175,6 +178,7 @@ impl Requests {
         let is_oversized = charges.fold(client_bytes, usize::max) > MAX_REGULAR_REQUEST_BYTES;
         let is_paused =
             !std::mem::take(&mut self.has_client_progress) && client_bytes > MAX_LIGHT_BYTES;
+        self.paused_seconds = if is_paused { self.paused_seconds + 1 } else { 0 };
         self.stalled_seconds = if is_oversized || is_paused { self.stalled_seconds + 1 } else { 0 };
         let is_starved = self.find_starved_bytes().is_some_and(|it| self.account.is_host_full(it));
         self.starved_seconds = if is_starved { self.starved_seconds + 1 } else { 0 };
@@ -185,6 +189,10 @@ impl Requests {
 
     pub fn get_starved_seconds(&self) -> u32 {
         self.starved_seconds
+    }
+
+    pub fn get_paused_seconds(&self) -> u32 {
+        self.paused_seconds
     }
 
     pub fn get_stalled_seconds(&self) -> u32 {
@@ -313,7 +321,10 @@ impl Requests {
             }
         }
         match result {
-            Ok(IoReply::Written) => self.session.put_success(&header, output),
+            Ok(IoReply::Written) => {
+                self.account.join_writers();
+                self.session.put_success(&header, output);
+            }
             Ok(IoReply::Data(segments)) => {
                 let segments = segments.into_iter().map(|segment| match segment {
                     Segment::Data(data) => ReadSegment::Data(data),

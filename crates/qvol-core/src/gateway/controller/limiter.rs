@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 use super::meter::Receipt;
 use crate::{
     FrontendMessage, SessionAddress, SessionId, VolumeLimits, Weight, flow::Scheduler,
-    timing::RETRANSMIT_INTERVAL,
+    protocol::session::WRITER_FLOW_BIT, timing::RETRANSMIT_INTERVAL,
 };
 
 /// A bucket saves the tokens of this long, so that a late wake-up or a short stall costs no rate.
@@ -83,16 +83,21 @@ impl ReceivedRequest {
     }
 }
 
+/// The read flows that divide one share: those of a session with or without [`WRITER_FLOW_BIT`].
+type ReadShare = (SessionId, bool);
+/// A share and a read flow, or `None` for the session's writes.
+type Flow = (ReadShare, Option<u64>);
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Limiter {
     /// For requests and for bytes.
     buckets: [TokenBucket; 2],
     refilled_at: Duration,
-    /// Each session's reads, and its writes (`None`), get equal shares, so that none waits for the
-    /// backlog of another. Its reading clients divide their share equally.
-    queue: Scheduler<(SessionId, Option<u64>), ReceivedRequest>,
-    /// The highest factor in the costs of each session's queued reads, if it is above 2.
-    max_reader_counts: BTreeMap<SessionId, u64>,
+    /// Each [`ReadShare`], and each session's writes, get equal shares, so that none waits for the
+    /// backlog of another.
+    queue: Scheduler<Flow, ReceivedRequest>,
+    /// The highest factor in the costs of each share's queued reads, if it is above 2.
+    max_reader_counts: BTreeMap<ReadShare, u64>,
     /// When the frontend last sent or checked each queued request, and the highest
     /// `writer_generation` under which it sent it.
     heard_at: BTreeMap<(SessionId, u64), (Duration, u64)>,
@@ -105,7 +110,7 @@ impl Limiter {
     }
 
     pub fn has_writes(&self, session: SessionId) -> bool {
-        self.queue.get_backlog((session, None)).item_count > 0
+        self.queue.get_backlog(((session, true), None)).item_count > 0
     }
 
     /// Returns how long the queue has held a request since the last call.
@@ -141,7 +146,8 @@ impl Limiter {
             FrontendMessage::Read { flow, .. } => Some(flow),
             _ => None,
         };
-        let (flow, key) = ((request.address.session, client), request.get_key());
+        let is_writer = client.is_none_or(|flow| flow & WRITER_FLOW_BIT != 0);
+        let (flow, key) = (((request.address.session, is_writer), client), request.get_key());
         let generation = request.address.writer_generation;
         if let Some(queued) = self.heard_at.get_mut(&key) {
             *queued = (now, generation.max(queued.1));
@@ -164,19 +170,19 @@ impl Limiter {
         self.queue.push(flow, Weight::default(), cost, request);
     }
 
-    fn list_readers(&self, session: SessionId) -> impl Iterator<Item = (SessionId, Option<u64>)> {
-        self.queue.list_backlogged((session, Some(0))..=(session, Some(u64::MAX)))
+    fn list_readers(&self, share: ReadShare) -> impl Iterator<Item = Flow> {
+        self.queue.list_backlogged((share, Some(0))..=(share, Some(u64::MAX)))
     }
 
     /// Gives queued reads the share of the readers that have left, once those are more than half.
     fn reduce_read_costs(&mut self) {
         let mut max_counts = std::mem::take(&mut self.max_reader_counts);
-        max_counts.retain(|session, max_count| {
-            let reader_count = self.list_readers(*session).count() as u64;
+        max_counts.retain(|share, max_count| {
+            let reader_count = self.list_readers(*share).count() as u64;
             if 2 * reader_count < *max_count {
                 *max_count = reader_count;
                 self.queue.reduce_costs(|flow, request| match flow {
-                    (owner, Some(_)) if owner == *session => {
+                    (owner, Some(_)) if owner == *share => {
                         request.compute_queue_cost(&self.buckets) * reader_count
                     }
                     _ => u64::MAX,

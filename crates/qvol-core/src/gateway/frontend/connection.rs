@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::queue::RequestQueue;
 use crate::{
     Access, CloseKind, ConnectionId, ConnectionNumber, Departure, Event, NumberedConnection,
-    context::Context,
+    context::Context, protocol::session::WRITER_FLOW_BIT,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -50,8 +50,8 @@ pub(super) struct Connection {
     /// Its `number` is the default until the first is issued.
     pub identity: NumberedConnection,
     pub phase: Phase,
-    /// The connections of one client share a flow, by which reads are scheduled.
-    pub flow: u64,
+    /// The same for all connections of one client.
+    pub client_key: u64,
     pub has_sent_write: bool,
     pub has_held_role: bool,
     /// The peer has closed its socket, and writes before its NBD_CMD_DISC remain.
@@ -59,11 +59,11 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(identity: NumberedConnection, flow: u64, now: Duration) -> Self {
+    pub fn new(identity: NumberedConnection, client_key: u64, now: Duration) -> Self {
         Self {
             identity,
             phase: Phase::Opening { since: now, step: HandshakeStep::Draining },
-            flow,
+            client_key,
             has_sent_write: false,
             has_held_role: false,
             is_draining: false,
@@ -76,6 +76,12 @@ impl Connection {
 
     pub fn may_write(&self) -> bool {
         matches!(self.phase, Phase::Open(Access::Write))
+    }
+
+    /// Returns the flow by which its reads are scheduled.
+    pub fn get_flow(&self) -> u64 {
+        let is_writer = self.has_held_role || self.identity.client.is_guest();
+        self.client_key << 1 | if is_writer { WRITER_FLOW_BIT } else { 0 }
     }
 
     /// Returns the token under which the connection waits for a number.

@@ -49,8 +49,8 @@ pub(super) struct Connections {
 impl Connections {
     pub fn add(&mut self, now: Duration, id: ConnectionId, identity: NumberedConnection) {
         let sibling = self.connections.values().find(|it| it.identity.client == identity.client);
-        let flow = sibling.map_or(id.0, |sibling| sibling.flow);
-        self.connections.insert(id, Connection::new(identity, flow, now));
+        let client_key = sibling.map_or(id.0, |sibling| sibling.client_key);
+        self.connections.insert(id, Connection::new(identity, client_key, now));
         self.is_changed = true;
     }
 
@@ -122,7 +122,7 @@ impl Connections {
         }
         connection.has_sent_write |= is_write;
         self.is_changed |= is_write && !connection.may_write();
-        Ok(Some(connection.flow))
+        Ok(Some(connection.get_flow()))
     }
 
     /// Takes the first answer to `token`. A repeated request gets another number.

@@ -11,10 +11,11 @@ use super::pieces::{
 };
 use crate::{
     BLOCK_BYTES, ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind,
-    Weight, Write, context::Context, flow::Scheduler, is_overlapping, timing::RETRANSMIT_INTERVAL,
+    Weight, Write, context::Context, flow::Scheduler, is_overlapping,
+    protocol::session::WRITER_FLOW_BIT, timing::RETRANSMIT_INTERVAL,
 };
 
-/// In flight, for reads and for writes each. Enough for a 10 Gb link at 3 ms.
+/// In flight, for writes and for each [`ReadLane`]. Enough for a 10 Gb link at 3 ms.
 const WINDOW_BYTES: u64 = 4 << 20;
 const WINDOW_COUNT: usize = 256;
 /// Outlasts the next check of a dropped request, which shows whether it was dropped again.
@@ -61,11 +62,37 @@ impl DroppedRequests {
     }
 }
 
+/// The reads of the guest and the writers, or those of all other clients.
+#[derive(Clone, Debug, Default, Hash)]
+struct ReadLane {
+    /// By flow, so that no client waits for another's backlog.
+    queued: Scheduler<u64, ReadPiece>,
+    in_flight_count: usize,
+    in_flight_bytes: u64,
+}
+
+impl ReadLane {
+    fn pop_startable(&mut self) -> Option<ReadPiece> {
+        let has_room = self.in_flight_count < WINDOW_COUNT && self.in_flight_bytes < WINDOW_BYTES;
+        Some(has_room.then(|| self.queued.pop())??.1)
+    }
+
+    fn record_start(&mut self, piece: &ReadPiece) {
+        self.in_flight_count += 1;
+        self.in_flight_bytes += piece.get_reply_bytes();
+    }
+
+    fn record_end(&mut self, piece: &ReadPiece) {
+        self.in_flight_count -= 1;
+        self.in_flight_bytes -= piece.get_reply_bytes();
+    }
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RequestQueue {
     requests: BTreeMap<u64, Request>,
-    /// By flow, so that no client waits for another's backlog.
-    queued_reads: Scheduler<u64, ReadPiece>,
+    /// Indexed by [`ReadPiece::get_lane`].
+    read_lanes: [ReadLane; 2],
     /// These pass a full window of reads, which can wait long for a rate limit.
     liveness_checks: VecDeque<ReadPiece>,
     queued_writes: VecDeque<WritePiece>,
@@ -73,7 +100,6 @@ pub(super) struct RequestQueue {
     writes: BTreeMap<u64, InFlight<WritePiece>>,
     dropped_reads: DroppedRequests,
     dropped_writes: DroppedRequests,
-    read_bytes: u64,
     write_bytes: u64,
     last_request: u64,
     /// Reads take the odd numbers and writes the even, so that reads do not widen the writes' span.
@@ -82,6 +108,10 @@ pub(super) struct RequestQueue {
 }
 
 impl ReadPiece {
+    fn get_lane(&self) -> usize {
+        usize::from(self.flow & WRITER_FLOW_BIT != 0)
+    }
+
     fn get_reply_bytes(&self) -> u64 {
         if self.kind == ReadKind::Data { self.bytes.end - self.bytes.start } else { 0 }
     }
@@ -144,7 +174,12 @@ impl RequestQueue {
             let cost = piece.get_reply_bytes() + BLOCK_BYTES;
             match piece.is_liveness_check() {
                 true => self.liveness_checks.push_back(piece),
-                false => self.queued_reads.push(flow, Weight::default(), cost, piece),
+                false => self.read_lanes[piece.get_lane()].queued.push(
+                    flow,
+                    Weight::default(),
+                    cost,
+                    piece,
+                ),
             }
             request.unanswered_count += 1;
         };
@@ -200,10 +235,9 @@ impl RequestQueue {
     }
 
     fn pop_startable_read(&mut self, has_dropped_reads: bool) -> Option<ReadPiece> {
-        let has_room =
-            !has_dropped_reads && self.reads.len() < WINDOW_COUNT && self.read_bytes < WINDOW_BYTES;
-        let check = self.liveness_checks.pop_front_if(|_| self.reads.len() < 2 * WINDOW_COUNT);
-        check.or_else(|| Some(has_room.then(|| self.queued_reads.pop())??.1))
+        let check = self.liveness_checks.pop_front_if(|_| self.reads.len() < 3 * WINDOW_COUNT);
+        let mut lanes = self.read_lanes.iter_mut().rev().filter(|_| !has_dropped_reads);
+        check.or_else(|| lanes.find_map(ReadLane::pop_startable))
     }
 
     pub fn start_reads(&mut self, now: Duration, mut send: impl FnMut(FrontendMessage)) {
@@ -211,7 +245,7 @@ impl RequestQueue {
         while let Some(piece) = self.pop_startable_read(has_dropped_reads) {
             self.read_count += 1;
             let number = self.read_count * 2 + 1;
-            self.read_bytes += piece.get_reply_bytes();
+            self.read_lanes[piece.get_lane()].record_start(&piece);
             send(piece.to_message(number, false, now));
             self.reads.insert(number, InFlight { piece, sent_at: Some(now) });
         }
@@ -315,7 +349,7 @@ impl RequestQueue {
             self.write_bytes -= piece.write.get_payload_bytes() as u64;
             self.finish_write(context, piece, result);
         } else if let Some(InFlight { piece, .. }) = self.reads.remove(&number) {
-            self.read_bytes -= piece.get_reply_bytes();
+            self.read_lanes[piece.get_lane()].record_end(&piece);
             self.finish_piece(context, piece.request, piece.index, result);
         }
     }
@@ -392,12 +426,14 @@ impl RequestQueue {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.requests.retain(|_, request| request.connection != connection);
         self.queued_writes.retain(|piece| piece.connection != connection);
-        self.queued_reads.retain(|_, piece| self.requests.contains_key(&piece.request));
+        for lane in &mut self.read_lanes {
+            lane.queued.retain(|_, piece| self.requests.contains_key(&piece.request));
+        }
         self.liveness_checks.retain(|piece| self.requests.contains_key(&piece.request));
         for (_, sent) in
             self.reads.extract_if(.., |_, sent| !self.requests.contains_key(&sent.piece.request))
         {
-            self.read_bytes -= sent.piece.get_reply_bytes();
+            self.read_lanes[sent.piece.get_lane()].record_end(&sent.piece);
         }
     }
 
@@ -417,12 +453,12 @@ mod tests {
     use crate::{NodeId, Settings, discovery::directory::Directory};
 
     #[test]
-    fn a_liveness_check_passes_a_full_window_of_reads() {
+    fn a_liveness_check_and_the_writer_pass_a_full_window_of_reads() {
         let directory = Directory::new(Default::default());
         let mut context = Context::new(NodeId::from_name("a"), Settings::default(), 0, directory);
         let mut queue = RequestQueue::default();
-        let mut list_started_kinds = |request| {
-            queue.submit(&mut context, ConnectionId(1), 0, 0, request, 1 << 30);
+        let mut list_started_kinds = |flow, request| {
+            queue.submit(&mut context, ConnectionId(1), flow, 0, request, 1 << 30);
             let mut kinds = Vec::new();
             queue.start_reads(Duration::ZERO, |message| {
                 if let FrontendMessage::Read { kind, .. } = message {
@@ -432,10 +468,13 @@ mod tests {
             kinds
         };
         assert!(
-            !list_started_kinds(IoRequest::Read { offset: 0, length: 2 * WINDOW_BYTES }).is_empty()
+            !list_started_kinds(0, IoRequest::Read { offset: 0, length: 2 * WINDOW_BYTES })
+                .is_empty()
         );
-        assert_eq!(list_started_kinds(IoRequest::Extents { offset: 0, length: 512 }), []);
+        assert_eq!(list_started_kinds(0, IoRequest::Extents { offset: 0, length: 512 }), []);
         let liveness_check = IoRequest::Extents { offset: 0, length: 1 };
-        assert_eq!(list_started_kinds(liveness_check), [ReadKind::Extents]);
+        assert_eq!(list_started_kinds(0, liveness_check), [ReadKind::Extents]);
+        let read = IoRequest::Read { offset: 0, length: 512 };
+        assert_eq!(list_started_kinds(WRITER_FLOW_BIT, read), [ReadKind::Data]);
     }
 }

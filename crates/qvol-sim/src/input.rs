@@ -22,6 +22,7 @@ pub(crate) enum Input {
     Request(ConnectionId, u64, IoRequest),
     Close(ConnectionId, CloseKind),
     ConfirmSocket(ConnectionId),
+    Drain(ConnectionId),
     /// With the clients of which the node's machine knows something.
     AnswerCheck(ClientCheck, Vec<(ClientId, ClientState)>),
     /// With the boot id of a machine whose clients end only with it.
@@ -50,6 +51,7 @@ impl Input {
             }
             Self::Close(connection, kind) => gateway.close_connection(connection, kind),
             Self::ConfirmSocket(connection) => gateway.confirm_socket(connection),
+            Self::Drain(connection) => gateway.start_draining(connection),
             Self::AnswerCheck(check, states) => gateway.answer_client_check(check, |client| {
                 let found = states.iter().find(|(other, _)| other.may_be(client));
                 found.map_or(ClientState::Unknown, |(_, state)| *state)

@@ -143,6 +143,13 @@ impl World {
         self.end_client(client, if is_idle { CloseKind::Disconnected } else { CloseKind::Closed });
     }
 
+    /// Tells the node that the client has closed its socket after NBD_CMD_DISC. Its requests go on, and
+    /// their outcomes are recorded. Call [`Self::disconnect_client`] once they have ended.
+    pub fn start_draining(&mut self, client: ClientIndex) {
+        let connection = self.get_open_connection(client).expect("the client is not connected");
+        self.send_to_node(connection, Input::Drain(connection));
+    }
+
     fn end_client(&mut self, client: ClientIndex, kind: CloseKind) {
         self.trace(format_args!("client{client} exits: {kind:?}"));
         self.history.record_exit(client);

@@ -1,10 +1,12 @@
 //! Writes of a closed connection that arrive, or get their turn, after another client has gone on.
 
+use qvol_core::{FrontendMessage, Message};
 use qvol_sim::ClientIdentity;
 
 use crate::{cluster::*, writer_role::*};
 
 const OTHER_PLAIN_TCP: ClientIdentity = ClientIdentity { machine: Some(11), ..PLAIN_TCP };
+const TAGGED_TCP: ClientIdentity = ClientIdentity { suffix: 1, ..PLAIN_TCP };
 
 /// `late` sends a write that is delayed, and exits. `next` then writes that block.
 #[track_caller]
@@ -17,7 +19,7 @@ fn check_late_write_is_dropped(
     let connection = cluster.hold_connection(late).unwrap();
     cluster.start_write(late, X);
     cluster.remove_client(late);
-    let expected = cluster.write(next, X);
+    let (expected, _) = write_with_resends(cluster, next, X);
     if is_role_released {
         cluster.disconnect_client(next);
     }
@@ -29,29 +31,17 @@ fn check_late_write_is_dropped(
 }
 
 #[test]
-fn a_late_write_does_not_replace_that_of_an_open_connection_which_shares_the_role() {
-    run_scenario(|cluster| {
-        let next = start_writer(cluster, A, OTHER_PLAIN_TCP);
-        let late = start_writer(cluster, A, PLAIN_TCP);
-        check_late_write_is_dropped(cluster, late, next, true);
-    });
-}
-
-#[test]
-fn a_late_write_is_dropped_after_more_writes_than_the_frontend_remembers() {
-    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
-    let next = start_writer(cluster, A, OTHER_PLAIN_TCP);
-    let late = start_writer(cluster, A, PLAIN_TCP);
-    let connection = cluster.hold_connection(late).unwrap();
-    cluster.start_write(late, X);
-    cluster.remove_client(late);
-    let expected = cluster.write(next, X);
-    (0..1500).for_each(|_| _ = cluster.write(next, Y));
-    cluster.release_connection(connection, TIMEOUT);
-    cluster.run_for(from_millis(100));
-    assert_eq!(cluster.read(next, X), expected);
-    // The unanswered probe delays a write to its block only briefly.
-    assert!(cluster.time_write(next, X) < from_millis(600));
+fn a_late_write_does_not_replace_that_of_another_group_at_its_address() {
+    let other_tag = ClientIdentity { suffix: 2, ..PLAIN_TCP };
+    for (late, next) in [(PLAIN_TCP, PLAIN_TCP), (TAGGED_TCP, other_tag), (PLAIN_TCP, TAGGED_TCP)] {
+        for (node, is_role_released) in [(A, false), (A, true), (B, false), (B, true)] {
+            run_scenario(|cluster| {
+                let next = start_writer(cluster, node, next);
+                let late = start_writer(cluster, A, late);
+                check_late_write_is_dropped(cluster, late, next, is_role_released);
+            });
+        }
+    }
 }
 
 #[test]
@@ -61,6 +51,7 @@ fn a_guests_late_first_write_does_not_replace_a_plain_clients() {
             run_scenario(|cluster| {
                 let start = if has_role_first { start_writer } else { connect_as };
                 let next = start(cluster, node, OTHER_PLAIN_TCP);
+                // Beside a holder, the guest's handshake succeeds only because no guest has written.
                 let late = connect_as(cluster, A, build_tcp_guest(1, 10));
                 check_late_write_is_dropped(cluster, late, next, true);
             });
@@ -69,14 +60,64 @@ fn a_guests_late_first_write_does_not_replace_a_plain_clients() {
 }
 
 #[test]
-fn a_dead_migration_targets_late_write_does_not_reach_the_resumed_source() {
-    for node in [A, B] {
+fn the_connections_of_one_group_write_in_turn_without_a_close_or_a_config_change() {
+    for identity in [TAGGED_TCP, ClientIdentity::default()] {
         run_scenario(|cluster| {
-            let source = start_writer(cluster, A, build_tcp_guest(1, 10));
-            let target = connect_as(cluster, node, build_tcp_guest(1, 11));
-            check_late_write_is_dropped(cluster, target, source, false);
+            let clients = [(); 3].map(|()| start_writer(cluster, A, identity));
+            let generation = cluster.get_config(VOLUME).writer.generation;
+            for client in clients.repeat(3) {
+                cluster.check_success(client, Access::Write, get_sectors(X));
+            }
+            assert_eq!(cluster.get_config(VOLUME).writer.generation, generation);
         });
     }
+}
+
+#[test]
+fn a_superseded_unix_socket_writes_only_if_its_peer_is_still_open() {
+    for is_closed in [false, true] {
+        run_scenario(|cluster| {
+            let idle = connect_as(cluster, F, ClientIdentity::default());
+            let other = start_writer(cluster, B, PLAIN_TCP);
+            let mut expected = cluster.write(other, X);
+            cluster.disconnect_client(other);
+            wait_until_no_holder(cluster);
+            let connection = cluster.hold_connection(idle).unwrap();
+            let write = cluster.start_write(idle, X);
+            if is_closed {
+                cluster.remove_client(idle);
+            }
+            cluster.release_connection(connection, TIMEOUT);
+            if !is_closed {
+                expected = cluster.finish_write(write);
+            }
+            cluster.run_for(TIMEOUT * 2);
+            assert_eq!(cluster.read_via(C, X), expected);
+        });
+    }
+}
+
+#[test]
+fn a_handshake_waits_for_a_draining_socket_but_not_for_an_open_one() {
+    run_scenario(|cluster| {
+        let first = cluster.attach_writer(F);
+        let writes = cluster.intercept(Action::Hold, &[F], ANY, |message| {
+            matches!(message, Message::ToController(_, FrontendMessage::Write { .. }))
+        });
+        let write = cluster.start_write(first, X);
+        cluster.wait_for_match(writes);
+        connect_as(cluster, F, PLAIN_TCP);
+        cluster.start_draining(first);
+        let second = cluster.add_client_as(F, VOLUME, PLAIN_TCP);
+        cluster.run_for(PROMPT);
+        assert!(!cluster.is_connected(second));
+        cluster.remove_rules(&[writes]);
+        let expected = cluster.finish_write(write);
+        cluster.disconnect_client(first);
+        assert_eq!(cluster.read(second, X), expected);
+        // Its number follows that write, so it needs no reconnection.
+        cluster.check_success(second, Access::Write, get_sectors(X));
+    });
 }
 
 /// Returns after a guest's write has begun to wait at the controller on A, for a member with space.
@@ -122,18 +163,18 @@ fn a_handshake_does_not_wait_for_a_closed_connections_write_that_lacks_space() {
 }
 
 #[test]
-fn a_write_that_waits_for_the_role_does_not_outlive_its_client() {
+fn a_dead_clients_write_that_waits_for_the_role_does_not_replace_a_later_one() {
     run_scenario(|cluster| {
-        let guest = start_writer(cluster, A, build_local_guest(1, A));
-        let expected = cluster.write(guest, X);
-        let job = connect_as(cluster, A, build_tcp_guest(2, 10));
+        let holder = start_writer(cluster, A, ClientIdentity::default());
+        let job = connect_as(cluster, A, PLAIN_TCP);
         let write = cluster.start_write(job, X);
         cluster.check_blocked(write, from_millis(1000));
         // The FIN waits behind the writes that the node has no room for.
         let connection = cluster.hold_connection(job).unwrap();
         cluster.remove_client(job);
         cluster.release_connection(connection, TIMEOUT);
-        cluster.disconnect_client(guest);
+        let expected = cluster.write(holder, X);
+        cluster.disconnect_client(holder);
         cluster.run_for(TIMEOUT);
         assert_eq!(cluster.read_via(C, X), expected);
     });

@@ -5,7 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-import nbd
 from api import AdminConnection
 from cluster import ATTACH_FRONTENDS, NODES, REPLACE_DELAY_SECONDS, CommandError
 from nemesis import Nemesis, split_selector
@@ -53,14 +52,18 @@ def pause_recovery(
 
 
 def list_volume_ids(nemesis: Nemesis) -> list[str]:
+    """Includes the volumes that were recovered from NAME."""
     volumes = json.loads(nemesis.cluster.run_command("volume", "list", "--json"))
-    return [volume["id"] for volume in volumes if volume["name"] == NAME]
+    return [it["id"] for it in volumes if it["name"].split(".")[0] == NAME]
 
 
 def read_plain_name(nemesis: Nemesis, volume: str, frontend: str) -> None:
     """The plain name must lead to the data of `volume`."""
     reader = nemesis.open_client(
-        volume, frontend, False, nemesis.cluster.get_uri(frontend, NAME)
+        volume,
+        frontend,
+        False,
+        nemesis.cluster.get_uri(frontend, volume.partition(":")[0]),
     )
     nemesis.recorder.read_volumes([reader])
     nemesis.recorder.shut_down_client(reader)
@@ -116,25 +119,15 @@ def recover_twice(nemesis: Nemesis, old_volume: str) -> str:
         except CommandError as error:
             nemesis.log_note(f"  {str(error).splitlines()[-1]}")
             return None
-        return str(json.loads(report)["new_volume_id"])
+        return "{new_name}:{new_volume_id}".format(**json.loads(report))
 
     with ThreadPoolExecutor() as executor:
-        volume_ids = set(filter(None, executor.map(run_recovery, range(2))))
-    if len(volume_ids) != 1:
-        raise CommandError(f"two concurrent recoveries made the volumes {volume_ids}")
-    volume = f"{NAME}:{volume_ids.pop()}"
+        volumes = set(filter(None, executor.map(run_recovery, range(2))))
+    if len(volumes) != 1:
+        raise CommandError(f"two concurrent recoveries made the volumes {volumes}")
+    volume = volumes.pop()
     nemesis.recorder.add_recovered_volume(old_volume, volume)
     return volume
-
-
-def can_open_plain_name(nemesis: Nemesis, frontend: str) -> bool:
-    handle = nbd.NBD()
-    try:
-        handle.connect_uri(nemesis.cluster.get_uri(frontend, NAME))
-    except nbd.Error:
-        return False
-    handle.shutdown()
-    return True
 
 
 def recover_volume(nemesis: Nemesis, _: str) -> None:
@@ -159,15 +152,13 @@ def recover_volume(nemesis: Nemesis, _: str) -> None:
     nemesis.log_note(f"  {connection.read_reply()}")
     read_plain_name(nemesis, volume, paused_node)
 
-    # Each volume serves its pinned clients, and the plain name serves neither.
+    # Each volume serves its pinned clients, and its own plain name.
     recorder.append_event("no_majority", [])
     nemesis.end_fault([stale, last])
     nemesis.hold_faults(0)
     for frontend in (survivor, last):
-        if can_open_plain_name(nemesis, frontend):
-            nemesis.report_violation(
-                f"{frontend} opened {NAME} while two volumes have that name"
-            )
+        read_plain_name(nemesis, old_volume, frontend)
+        read_plain_name(nemesis, volume, frontend)
     with cluster.run_store():
         if len(volume_ids := list_volume_ids(nemesis)) != 2:
             nemesis.report_violation(

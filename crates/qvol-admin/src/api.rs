@@ -335,7 +335,7 @@ async fn get_volume(
 ) -> JsonResult<VolumeReport> {
     let volume = match selector.id {
         Some(_) => service.cluster.select_volume(&selector).await?.1,
-        None => service.cluster.find_owner(&selector.name).await?,
+        None => service.cluster.find_volume(&selector.name).await?.1,
     };
     Ok(Json(volume.into_detailed_report()))
 }
@@ -524,7 +524,8 @@ async fn recover_volume(
     service.recover_volume(&selector, plan, query.cancel == Some(true)).await.map(Json)
 }
 
-/// Cancels a create that has no replicas yet. Needs the store.
+/// Cancels a create that has no replicas yet, or frees a reserved name whose volume has none left.
+/// Needs the store.
 #[utoipa::path(delete, path = "/v1/intents/create/{name}", params(Name), responses((status = OK, description = "Success")))]
 async fn cancel_create(State(service): Shared, path: Name) -> ApiResult<()> {
     service.cancel_create(&path.name).await

@@ -175,8 +175,7 @@ impl Cluster {
                 _ => {}
             }
         }
-        let rivals = catalog.rivals.get(name).into_iter().flatten();
-        let locations = catalog.volumes.get(name).into_iter().chain(rivals);
+        let locations = catalog.list_locations(name);
         let first_nodes = Vec::from_iter(locations.flat_map(|location| location.nodes.clone()));
         let (mut survey, asked_nodes) =
             self.survey_volume(catalog.clone(), name, &first_nodes).await;

@@ -32,7 +32,9 @@ pub fn build_status(
     }
     let mut counts = VolumeCounts { total: current.len(), ..VolumeCounts::default() };
     let mut resyncs = Vec::new();
-    for volume in current.iter().map(|volume| &volume.report) {
+    let recovered_names = names::list_recovered_names(&volumes);
+    for surveyed in &current {
+        let volume = &surveyed.report;
         *match volume.state {
             VolumeState::Healthy => &mut counts.healthy,
             VolumeState::Rebuilding => &mut counts.rebuilding,
@@ -48,7 +50,9 @@ pub fn build_status(
                 size_bytes: volume.size_bytes,
             })
         }));
-        problems.extend(diagnose_volume(volume));
+        let mut volume_problems = diagnose_volume(volume);
+        names::add_deletion_advice(&mut volume_problems, surveyed, &recovered_names);
+        problems.extend(volume_problems);
     }
     problems.extend(survey.answers.values().flat_map(diagnose_node));
     problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));

@@ -254,9 +254,8 @@ fn write_volumes(
     let absences = host.replicas.iter().filter_map(|replica| {
         let config = replica.config.as_ref().filter(|config| config.has_voter(replica.replica))?;
         let absence = replica.controller_absence?.as_secs_f64();
-        // The label is the name, which a leftover shares with the volume that has it now.
-        let is_leftover = catalog.has_lost_name(&config.name, config.volume)
-            || catalog.successors.contains_key(&config.volume);
+        // The label is the name, which a leftover may share with another volume.
+        let is_leftover = catalog.is_leftover(&config.name, config.volume);
         (replica.condition == ReplicaCondition::Intact && !is_leftover)
             .then_some((&*config.name, absence))
     });

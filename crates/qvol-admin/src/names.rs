@@ -1,6 +1,9 @@
-//! Says which of several volumes has their name, as a handshake decides it, and what the others are.
+//! Classifies the volumes of one name. There is one, unless a host has missed a deletion, the store
+//! has lost the name, or a release before 0.3.0 has reused it.
 
-use qvol_core::{VolumeConfig, VolumeState};
+use std::collections::HashMap;
+
+use qvol_core::{VolumeConfig, VolumeId, VolumeState};
 
 use crate::{survey::Survey, surveyed_volume::SurveyedVolume, *};
 
@@ -32,25 +35,23 @@ impl NameGroup<'_> {
     /// takes the first, and a command needs that there is no other.
     pub fn list_contenders(&self) -> Vec<usize> {
         let mut indexes = Vec::from_iter(0..self.volumes.len());
-        // What a recovery left behind yields to the recovered volume, unless it serves again.
         indexes.retain(|index| {
             self.volumes[*index].is_serving() || !self.is_superseded(&self.volumes[*index])
         });
         indexes.sort_by_key(|index| {
             let volume = &self.volumes[*index];
-            // The listed volume keeps its name while its hosts are down.
-            let is_owner =
-                self.is_listed(volume) && (volume.config.is_some() || volume.is_silent());
-            (self.is_superseded(volume), !is_owner, !volume.is_serving(), volume.config.is_none())
+            (self.is_leftover(volume), self.has_other_owner(volume), !self.is_listed(volume))
         });
         indexes
     }
 
-    /// Whether `volume` has no majority, and another is served under its name or recovered from it.
+    /// Whether `volume` has no majority, and was deleted without one or has lost its name.
     pub fn is_leftover(&self, volume: &SurveyedVolume) -> bool {
-        let has_successor = || self.volumes.iter().any(SurveyedVolume::is_serving);
+        let is_replaced_by = |it: &SurveyedVolume| it.is_serving() && !self.has_other_owner(it);
         !volume.is_serving()
-            && (self.is_superseded(volume) || (has_successor() && !self.is_in_conflict()))
+            && (self.survey.catalog.is_leftover(&volume.report.name, volume.location.volume)
+                || self.is_superseded(volume)
+                || (!volume.is_silent() && self.volumes.iter().any(is_replaced_by)))
     }
 
     fn is_listed(&self, volume: &SurveyedVolume) -> bool {
@@ -58,107 +59,103 @@ impl NameGroup<'_> {
         listed.is_some_and(|listed| listed.volume == volume.location.volume)
     }
 
+    /// Whether another volume of this name was recovered from `volume`.
     fn is_superseded(&self, volume: &SurveyedVolume) -> bool {
-        let mut configs = self.volumes.iter().filter_map(|other| other.config.as_ref());
-        configs.any(|config| config.recovered_from == Some(volume.location.volume))
+        self.volumes.iter().any(|other| {
+            other.get_origin() == Some(volume.location.volume)
+                && !self.survey.catalog.is_leftover(&other.report.name, other.location.volume)
+        })
     }
 
-    /// Whether handshakes by the plain name are refused, or would be if all volumes served.
-    fn is_in_conflict(&self) -> bool {
-        let serving = Vec::from_iter(self.volumes.iter().filter(|volume| volume.is_serving()));
-        match serving[..] {
-            [] => {
-                let reported = self.volumes.iter().filter(|volume| volume.config.is_some());
-                reported.filter(|volume| !self.is_superseded(volume)).count() > 1
-            }
-            [sole] => {
-                let has_lost_name = |volume: &SurveyedVolume| {
-                    self.is_superseded(volume)
-                        || self
-                            .survey
-                            .catalog
-                            .has_lost_name(&volume.report.name, volume.location.volume)
-                };
-                let successor = self.survey.catalog.successors.get(&sole.location.volume);
-                let may_be_owner = |other: &SurveyedVolume| match self.survey.is_catalog_current {
-                    _ if successor.is_some_and(|it| it.volume == other.location.volume) => true,
-                    true => !self.is_listed(sole),
-                    // A volume that an outdated catalog does not know is newer than the listed one.
-                    false => other.config.is_some() && !self.is_listed(other),
-                };
-                let has_other_owner = self.volumes.iter().any(|it| {
-                    !it.is_serving() && !has_lost_name(it) && (it.is_silent() || may_be_owner(it))
-                });
-                // After several recoveries without the store, the store may list an earlier volume.
-                let mut configs = self.volumes.iter().filter_map(|it| it.config.as_ref());
-                let abandoned = &self.survey.catalog.abandoned_volumes;
-                let has_descendant = sole.config.as_ref().is_some_and(|own| {
-                    configs.any(|it| it.may_descend_from(own, abandoned.contains_key(&it.volume)))
-                });
-                self.volumes.len() > 1 && (has_other_owner || has_descendant || has_lost_name(sole))
-            }
-            _ => true,
-        }
-    }
-
-    /// Returns the successor of a serving volume, if only the node's cache knows of it.
-    pub fn find_unreported_successor(&self) -> Option<SurveyedVolume> {
-        self.volumes.iter().filter(|volume| volume.is_serving()).find_map(|volume| {
-            let successor = self.survey.catalog.successors.get(&volume.location.volume)?;
-            let is_reported = self.survey.is_deleted(successor.volume)
-                || self.volumes.iter().any(|it| it.location.volume == successor.volume);
-            (!is_reported).then(|| self.survey.describe_unknown(&volume.report.name, successor))
+    /// Whether a handshake refuses the plain name if only `volume` serves.
+    fn has_other_owner(&self, volume: &SurveyedVolume) -> bool {
+        let Some(config) = &volume.config else { return false };
+        let catalog = &self.survey.catalog;
+        let listed = catalog.volumes.get(&config.name).filter(|_| self.survey.is_catalog_current);
+        self.volumes.iter().any(|other| {
+            let (stored_owner, id) = (listed.map(|it| it.volume), other.location.volume);
+            catalog.is_name_owned_by(config, stored_owner, id, other.get_origin())
         })
     }
 
     /// Reports a conflict, and each leftover.
     pub fn diagnose(&self) -> Vec<Problem> {
-        let (leftovers, mut contenders): (Vec<_>, Vec<_>) =
+        let build_problem = |kind, cause, action| {
+            Problem::new(kind, format!("volume {}", self.volumes[0].report.name), cause, action)
+        };
+        let (leftovers, contenders): (Vec<_>, Vec<_>) =
             self.volumes.iter().partition(|volume| self.is_leftover(volume));
         let mut problems = Vec::from_iter(leftovers.into_iter().map(|volume| {
-            let kind = if self.is_superseded(volume) { "the recovery kept" } else { "hosts hold" };
-            Problem::new(
+            build_problem(
                 ProblemKind::LeftoverVolume,
-                format!("volume {}", volume.report.name),
                 format!(
-                    "{kind} copies of another volume of this name: {}",
+                    "hosts hold copies of an earlier volume of this name: {}",
                     describe_volume(volume)
                 ),
                 format!("if nothing in them is needed, run {}", format_delete_command(volume)),
             )
         }));
-        let successor = self.find_unreported_successor();
-        contenders.extend(&successor);
-        if successor.is_some() || self.is_in_conflict() {
-            let descriptions = Vec::from_iter(contenders.iter().map(|it| describe_volume(it)));
-            let commands = Vec::from_iter(contenders.iter().map(|it| format_delete_command(it)));
-            problems.push(Problem::new(
-                ProblemKind::NameConflict,
-                format!("volume {}", self.volumes[0].report.name),
-                format!(
-                    "several volumes have this name, so only clients that name an id are served: {}",
-                    descriptions.join("; ")
-                ),
-                format!("back up the one that is not needed, and run {}", commands.join(" or ")),
-            ));
-        } else if let [volume] = contenders[..]
-            && volume.is_serving()
-            && self.survey.catalog.abandoned_volumes.contains_key(&volume.location.volume)
-        {
-            problems.push(Problem::new(
-                ProblemKind::LeftoverVolume,
-                format!("volume {}", volume.report.name),
-                format!(
-                    "it was deleted without a majority, and serves again: {}",
-                    describe_volume(volume)
-                ),
-                format!(
-                    "copy what is needed to a new volume, and run {}",
-                    format_delete_command(volume)
-                ),
-            ));
+        let abandoned_volumes = &self.survey.catalog.abandoned_volumes;
+        match contenders[..] {
+            [volume] if abandoned_volumes.contains_key(&volume.location.volume) => {
+                problems.push(build_problem(
+                    ProblemKind::LeftoverVolume,
+                    format!(
+                        "it was deleted without a majority, and serves again: {}",
+                        describe_volume(volume)
+                    ),
+                    format!(
+                        "copy what is needed to a new volume, and run {}",
+                        format_delete_command(volume)
+                    ),
+                ));
+            }
+            [_, _, ..] => {
+                let descriptions = Vec::from_iter(contenders.iter().map(|it| describe_volume(it)));
+                let commands =
+                    Vec::from_iter(contenders.iter().map(|it| format_delete_command(it)));
+                problems.push(build_problem(
+                    ProblemKind::NameConflict,
+                    format!(
+                        "several volumes have this name, so only clients that name an id are \
+                         served: {}",
+                        descriptions.join("; ")
+                    ),
+                    format!(
+                        "back up the one that is not needed, and run {}",
+                        commands.join(" or ")
+                    ),
+                ));
+            }
+            _ => {}
         }
         problems
+    }
+}
+
+/// Returns the name of each recovered volume, by the id of its source.
+pub(crate) fn list_recovered_names(volumes: &[SurveyedVolume]) -> HashMap<VolumeId, &str> {
+    volumes.iter().filter_map(|it| Some((it.get_origin()?, it.report.name.as_str()))).collect()
+}
+
+/// Adds the command that ends the outage of `volume` if nobody needs that. Only the operator knows:
+/// the source of a recovery may have served since, and a restored host may hold a deleted volume.
+pub(crate) fn add_deletion_advice(
+    problems: &mut [Problem],
+    volume: &SurveyedVolume,
+    recovered_names: &HashMap<VolumeId, &str>,
+) {
+    use ProblemKind::{VolumeUnavailable, VolumeUnknown};
+    let outages =
+        problems.iter_mut().filter(|it| matches!(it.kind, VolumeUnavailable | VolumeUnknown));
+    for Problem { action, .. } in outages.filter(|_| !volume.is_serving()) {
+        let command = format_delete_command(volume);
+        *action = match recovered_names.get(&volume.location.volume) {
+            Some(name) => format!(
+                "it was recovered as {name}; if it is not needed, run {command}; otherwise: {action}"
+            ),
+            None => format!("{action}; if it is not needed, run {command}"),
+        };
     }
 }
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use qvol_catalog::{IntentKind, Operation, OperationReply};
 use qvol_core::{
-    Call, HostCall, NodeId, RecoveryHints, ReplicaAction, ReplicaCommand, ReplicaCondition,
-    ReplicaStatus, ReplicaVersion, Reply, StoredName, VolumeId, VolumeLocation, VolumeSelector,
-    VolumeState, compute_checksum,
+    Call, HostCall, NameKind, NodeId, RecoveryHints, ReplicaAction, ReplicaCommand,
+    ReplicaCondition, ReplicaStatus, ReplicaVersion, Reply, StoredName, VolumeId, VolumeLocation,
+    VolumeSelector, VolumeState, compute_checksum,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -45,6 +45,10 @@ pub struct RecoveryPlan {
     pub volume_id: VolumeId,
     #[schema(value_type = String)]
     pub new_volume_id: VolumeId,
+    /// The new volume's name. The old volume keeps its own.
+    pub new_name: String,
+    /// Of the old volume's name, both ids and the size, so that an edited plan is refused.
+    pub checksum: u32,
     /// The survivor's copy first. The others stay as they are.
     pub copies: Vec<CopyReport>,
     /// Another copy may hold writes that the survivor lacks, and the request named none.
@@ -76,6 +80,7 @@ pub struct RecoveryPlan {
 pub struct RecoveryReport {
     pub plan: RecoveryPlan,
     pub new_volume_id: String,
+    pub new_name: String,
     /// Always empty: a recovery tombstones nothing.
     pub tombstones: BroadcastReport,
 }
@@ -139,13 +144,16 @@ impl Service {
         let needs_choice = from.is_none()
             && copies[1..].iter().any(|(_, other)| may_have_other_writes(other, survivor));
         let commit_index = copies.iter().map(|(_, copy)| copy.commit_index).max().unwrap_or(0);
+        let new_volume_id = VolumeId(fastrand::u64(..));
         Ok(RecoveryPlan {
             volume_id: id,
-            new_volume_id: derive_volume_id(
+            new_volume_id,
+            new_name: NameKind::Recovered.format_name(&selector.name, new_volume_id),
+            checksum: compute_plan_checksum(
                 &selector.name,
                 id,
+                new_volume_id,
                 hints.min_size_bytes,
-                fastrand::u32(1..),
             ),
             size_bytes: hints.min_size_bytes,
             allows_single_copy: false,
@@ -223,11 +231,13 @@ impl Service {
             let call = Call::Host(*node, HostCall::GetListing(name.clone()));
             (*node, self.cluster.call(call, LISTING_TIMEOUT).await)
         }));
+        // No catalog lists a volume that was recovered during the store's outage.
+        let has_id_in_name = NameKind::Recovered.format_name(name, id) == *name;
         let contradicts = |listing: &StoredName| match listing {
             StoredName::Present(VolumeLocation { volume: listed, .. }) => {
                 *listed != id && Some(*listed) != origin && !survey.is_deleted(*listed)
             }
-            StoredName::Absent => !has_store_answered,
+            StoredName::Absent => !has_store_answered && !has_id_in_name,
             StoredName::Unknown => false,
         };
         for (node, result) in listings.await {
@@ -250,13 +260,19 @@ impl Service {
         plan: RecoveryPlan,
         is_cancelled: bool,
     ) -> ApiResult<RecoveryReport> {
-        let (name, nonce) = (&selector.name, plan.new_volume_id.0 as u32);
+        let name = &selector.name;
         let survivor = plan.copies.first().filter(|copy| {
             copy.node == plan.survivor
                 && copy.version.volume == plan.volume_id
                 && selector.allows_id(plan.volume_id)
-                && plan.new_volume_id
-                    == derive_volume_id(name, plan.volume_id, plan.size_bytes, nonce)
+                && plan.new_name == NameKind::Recovered.format_name(name, plan.new_volume_id)
+                && plan.checksum
+                    == compute_plan_checksum(
+                        name,
+                        plan.volume_id,
+                        plan.new_volume_id,
+                        plan.size_bytes,
+                    )
         });
         let survivor = survivor.ok_or_else(|| {
             ApiError::invalid(format!("the plan was changed, or is not for {selector}; to choose the survivor, plan with `from`"))
@@ -272,8 +288,8 @@ impl Service {
         };
         let action = ReplicaAction::Recover { new_volume: plan.new_volume_id, hints };
         self.command_copy(survivor, action, is_cancelled).await?;
-        let new_volume_id = plan.new_volume_id.to_string();
-        Ok(RecoveryReport { plan, new_volume_id, tombstones: BroadcastReport::default() })
+        let (new_volume_id, new_name) = (plan.new_volume_id.to_string(), plan.new_name.clone());
+        Ok(RecoveryReport { plan, new_volume_id, new_name, tombstones: BroadcastReport::default() })
     }
 
     pub async fn plan_abandonment(&self, selector: &VolumeSelector) -> ApiResult<AbandonmentPlan> {
@@ -295,15 +311,16 @@ impl Service {
         })
     }
 
-    /// Covers a volume that neither a host nor the catalog lists: the origin of a recovered volume, or
-    /// one whose create lost all its hosts.
+    /// Covers a volume that neither a host nor the catalog lists: one that is abandoned already, or
+    /// whose create lost all its hosts.
     async fn plan_unlisted_abandonment(
         &self,
         survey: &Survey,
         selector: &VolumeSelector,
     ) -> Option<AbandonmentPlan> {
         let volume_id = selector.id?;
-        if let Some(plan) = plan_origin_abandonment(survey, selector) {
+        let plan = AbandonmentPlan { volume_id, copies: Vec::new(), lost_nodes: Vec::new() };
+        if survey.catalog.abandoned_volumes.get(&volume_id) == Some(&selector.name) {
             return Some(plan);
         }
         let OperationReply::Intents(intents) = self.query_store(Operation::ListIntents).await?
@@ -313,7 +330,7 @@ impl Service {
         let mut creates = intents.iter().filter(|intent| intent.kind == IntentKind::Create);
         creates
             .any(|intent| intent.name == selector.name && intent.volume == selector.id)
-            .then(|| AbandonmentPlan { volume_id, copies: Vec::new(), lost_nodes: Vec::new() })
+            .then_some(plan)
     }
 
     pub async fn abandon_volume(
@@ -336,7 +353,7 @@ impl Service {
                 "the plan is of a volume that is not called {name}"
             )));
         }
-        // Nothing is deleted unless the store can then free the name.
+        // Nothing is deleted unless the store can then hide the volume.
         self.execute_operation(Operation::CheckDeletion(plan.volume_id)).await?;
         self.check_abandonment(name, plan).await.map_err(|e| e.with_outcome(Outcome::Failed))?;
         tracing::warn!(volume = name, ?plan, "deleting a volume without its majority");
@@ -351,8 +368,7 @@ impl Service {
         }
         let operation = Operation::AbandonVolume { name: name.into(), volume: plan.volume_id };
         self.execute_intent(operation).await.map_err(|error| {
-            let message =
-                format!("its copies are deleted, but its name may still be taken: {error}");
+            let message = format!("its copies are deleted, but it may still be listed: {error}");
             ApiError { message, ..error }.with_outcome(Outcome::Unknown)
         })
     }
@@ -361,10 +377,7 @@ impl Service {
     async fn check_abandonment(&self, name: &str, plan: &AbandonmentPlan) -> ApiResult<()> {
         let survey = self.cluster.survey_all().await?;
         let selector = VolumeSelector { name: name.into(), id: Some(plan.volume_id) };
-        let is_repeated =
-            survey.catalog.abandoned_volumes.get(&plan.volume_id) == Some(&selector.name);
-        if !is_repeated
-            && survey.select_volume(&selector).is_err()
+        if survey.select_volume(&selector).is_err()
             && self.plan_unlisted_abandonment(&survey, &selector).await.is_none()
         {
             return Err(ApiError::invalid(format!(
@@ -411,20 +424,10 @@ impl Service {
     }
 }
 
-/// Returns the id of a recovered volume: a checksum of the plan's subject, then `nonce`. So a plan
-/// that names an existing volume's id, or is sent under another name, is recognized without any state.
-fn derive_volume_id(name: &str, origin: VolumeId, size_bytes: u64, nonce: u32) -> VolumeId {
-    let checksum = compute_checksum(format!("{name}/{origin}/{size_bytes}/{nonce}").as_bytes());
-    VolumeId(u64::from(checksum) << u32::BITS | u64::from(nonce))
-}
-
-/// After a recovery, only the new volume's config may be left to tell of the old one.
-fn plan_origin_abandonment(survey: &Survey, selector: &VolumeSelector) -> Option<AbandonmentPlan> {
-    let volume_id = selector.id?;
-    let mut configs = survey.find_volumes(&selector.name).into_iter().filter_map(|new| new.config);
-    let config = configs.find(|config| config.recovered_from == Some(volume_id))?;
-    let lost_nodes = list_lost_nodes(survey, config.former_members.iter().map(|old| old.node));
-    Some(AbandonmentPlan { volume_id, copies: Vec::new(), lost_nodes })
+/// So a plan that names an existing volume's id, or is sent under another name, is recognized without
+/// any state.
+fn compute_plan_checksum(name: &str, source: VolumeId, new: VolumeId, size_bytes: u64) -> u32 {
+    compute_checksum(format!("{name}/{source}/{new}/{size_bytes}").as_bytes())
 }
 
 /// Returns the index in `copies` of the one on `node` that a recovery means. The error follows the

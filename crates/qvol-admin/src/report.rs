@@ -152,6 +152,9 @@ pub struct ResyncLimitsReport {
 pub struct VolumeReport {
     pub name: String,
     pub id: String,
+    /// For a recovered volume, its name before the first recovery. Its disk serial derives from that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub original_name: Option<String>,
     /// This, `epoch` and `generation` are 0 if no node that holds the volume answered.
     pub size_bytes: u64,
     /// `healthy`, `rebuilding`, `degraded`, `unavailable` or `unknown`.

@@ -1,63 +1,12 @@
 //! Decides which volume a command means. Unlike a report, it does not guess among several.
 
-use std::time::Duration;
-
-use qvol_core::{
-    Call, CallError, HostCall, NodeId, ReplicaStatus, Reply, VolumeId, VolumeSelector,
-};
+use qvol_core::{HostCall, NodeId, ReplicaStatus, Reply, VolumeId, VolumeSelector};
 
 use crate::{
     cluster::Cluster, names::NameGroup, survey::Survey, surveyed_volume::SurveyedVolume, *,
 };
 
-/// Covers the time after which a lookup refuses a name that several volumes have.
-const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(5);
-
 impl Cluster {
-    /// Returns the volume that a report on `name` describes. Unlike [`Self::select_volume`], it
-    /// accepts other volumes of that name if they are known to have lost it.
-    pub async fn find_owner(&self, name: &str) -> ApiResult<SurveyedVolume> {
-        let (survey, volume) = self.find_volume(name).await?;
-        let id = volume.location.volume;
-        let mut others = survey.find_volumes(name);
-        if !others.iter().any(SurveyedVolume::is_serving) {
-            return Ok(volume);
-        }
-        others.retain(|other| other.location.volume != id);
-        match self.resolve_name(name).await {
-            Ok(Some(resolved)) if resolved != id => {
-                let selector = VolumeSelector { name: name.into(), id: Some(resolved) };
-                Ok(self.select_volume(&selector).await?.1)
-            }
-            Ok(_) => Ok(volume),
-            Err(error) => {
-                let catalog = self.get_catalog().await?;
-                let is_predecessor = |other: &SurveyedVolume| {
-                    volume.get_origin() == Some(other.location.volume)
-                        || catalog
-                            .find_successor(name, other.location.volume)
-                            .is_some_and(|it| it.volume == id)
-                };
-                let is_newest = !others.is_empty()
-                    && others.iter().all(is_predecessor)
-                    && catalog.find_successor(name, id).is_none();
-                if is_newest { Ok(volume) } else { Err(error) }
-            }
-        }
-    }
-
-    /// Returns the volume that a handshake by `name` opens, if one serves. That consults the store and
-    /// other hosts, which may know of a newer volume than the cached catalog does.
-    async fn resolve_name(&self, name: &str) -> ApiResult<Option<VolumeId>> {
-        match self.call(Call::FindVolume(name.into()), RESOLUTION_TIMEOUT).await {
-            Ok(Reply::Location(location)) => Ok(Some(location.volume)),
-            Err(CallError::Refused(_)) => Err(ApiError::refused(format!(
-                "several volumes have the name {name}; see `qvol volume list`, and pass --id"
-            ))),
-            _ => Ok(None),
-        }
-    }
-
     /// Fails unless `volume`, which a request's body names, is one that `selector` allows.
     pub async fn check_selector(
         &self,
@@ -100,25 +49,8 @@ impl Cluster {
         match self.find_volume(&selector.name).await {
             Ok((survey, volume)) => {
                 let is_sole = volume.report.controller.is_some()
-                    && volume.get_origin().is_none()
                     && survey.list_candidates(&selector.name).len() == 1;
-                let id = match selector.id {
-                    None if volume.is_serving() => match self.resolve_name(&selector.name).await {
-                        Ok(id) => id,
-                        // The survey's own refusal lists the ids.
-                        Err(error) => {
-                            return self
-                                .survey_all()
-                                .await?
-                                .select_volume(selector)
-                                .and(Err(error));
-                        }
-                    },
-                    id => id,
-                };
-                if (is_sole || selector.id.is_some())
-                    && id.is_none_or(|id| id == volume.location.volume)
-                {
+                if selector.id.map_or(is_sole, |id| id == volume.location.volume) {
                     return Ok((survey, volume));
                 }
             }
@@ -158,7 +90,7 @@ impl Survey {
         })
     }
 
-    /// Includes the listed volume and a cached successor, even if another serves: their hosts may only be down.
+    /// Includes the listed volume, even if another serves: its hosts may only be down.
     fn list_candidates(&self, name: &str) -> Vec<SurveyedVolume> {
         let mut volumes = self.find_volumes(name);
         if let Some(listed) = self.catalog.volumes.get(name)
@@ -167,7 +99,6 @@ impl Survey {
         {
             volumes.push(self.describe_unknown(name, listed));
         }
-        volumes.extend(NameGroup { volumes: &volumes, survey: self }.find_unreported_successor());
         volumes
     }
 

@@ -180,6 +180,7 @@ impl Survey {
         let report = VolumeReport {
             name: config.name.clone(),
             id: config.volume.to_string(),
+            original_name: config.original_name.clone(),
             size_bytes: config.size_bytes,
             state,
             state_age_seconds: state_age.map(|age| age.as_secs()),
@@ -309,6 +310,7 @@ impl Survey {
         let report = VolumeReport {
             name: name.to_owned(),
             id: location.volume.to_string(),
+            original_name: None,
             size_bytes: 0,
             state: VolumeState::Unknown,
             state_age_seconds: None,

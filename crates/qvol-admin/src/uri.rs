@@ -140,6 +140,8 @@ pub enum Bus {
 #[derive(Clone, Debug)]
 pub struct GuestDisk {
     pub export: GuestExport,
+    /// See [`crate::VolumeReport::original_name`].
+    pub original_name: Option<String>,
     pub endpoint: Endpoint,
     pub bus: Bus,
 }
@@ -150,12 +152,13 @@ impl GuestDisk {
         format!("qvol-{}", NodeId::from_name(&self.export.volume_name))
     }
 
-    /// Derived from the name, so that the guest's `/dev/disk/by-id` outlives `volume recover`.
+    /// Derived from the original name, so that the guest's `/dev/disk/by-id` outlives `volume recover`.
     fn format_serial(&self) -> String {
-        if self.export.volume_name.len() <= MAX_SERIAL_LENGTH {
-            self.export.volume_name.clone()
+        let name = self.original_name.as_ref().unwrap_or(&self.export.volume_name);
+        if name.len() <= MAX_SERIAL_LENGTH {
+            name.clone()
         } else {
-            NodeId::from_name(&self.export.volume_name).to_string()
+            NodeId::from_name(name).to_string()
         }
     }
 

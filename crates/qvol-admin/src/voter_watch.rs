@@ -48,8 +48,7 @@ pub async fn list_volumes_without_voters(
     volumes.retain(|name, VolumeLocation { volume, .. }| {
         !voting.contains(volume)
             && !own_status.deleted_volumes.contains(volume)
-            && !catalog.has_lost_name(name, *volume)
-            && !catalog.successors.contains_key(volume)
+            && !catalog.is_leftover(name, *volume)
     });
     let checks = volumes
         .into_iter()

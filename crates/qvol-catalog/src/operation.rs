@@ -37,13 +37,14 @@ pub enum Operation {
         last_index: LogIndex,
         tail: Option<(u64, LogIndex)>,
     },
-    /// Frees the name of a volume that has no majority. It deletes no replica, now or later.
+    /// Hides a volume that has no majority, and keeps its name reserved. It deletes no replica.
     AbandonVolume { name: String, volume: VolumeId },
     /// Returns [`OperationReply::IsDeleted`]: whether the store has a record of the deletion.
     CheckDeletion(VolumeId),
     /// Returns [`OperationReply::Record`]: the store's record of this name.
     GetRecord(String),
-    /// Removes a create of this name that has no replicas yet.
+    /// Frees a name that has no volume: removes a create that has no replicas yet, or the
+    /// reservation for an abandoned volume that has none left.
     CancelCreate(String),
     /// Returns once the intent is recorded and the host, if it is reachable, admits no new replica.
     /// The intent is listed until the host is empty.

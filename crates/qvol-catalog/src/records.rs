@@ -10,16 +10,14 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Entry, IntentKind, PendingIntent, VolumeSpec};
 
-/// A node raises a lower version, and leaves a store with a higher one alone. A node of version 1
-/// may take a recovery or an abandonment for a deletion. Adding a field does not change it.
-pub const FORMAT_VERSION: u32 = 2;
+/// A node raises a lower version, and leaves a store with a higher one alone. A node of version 2
+/// would reuse a reserved name. Adding a field does not change it.
+pub const FORMAT_VERSION: u32 = 3;
 
 /// Holds an [`Identity`].
 pub const IDENTITY_KEY: &str = "identity";
 /// Holds the [`Identity::history`] whose repair from the replicas has finished.
 pub const REPAIRED_KEY: &str = "repaired";
-/// Exists once every [`Tombstone::Abandoned`] of format version 1 is under [`ABANDONED_PREFIX`] too.
-pub const MIGRATED_TOMBSTONES_KEY: &str = "migrated-tombstones";
 /// Holds the name of the host that runs the reconciler, which rewrites it to renew its lease.
 pub const LEADER_KEY: &str = "leader";
 /// What every node syncs.
@@ -35,15 +33,11 @@ const TOKEN_SLOT_COUNT: u64 = 4096;
 pub const HOST_PREFIX: &str = "catalog/hosts/";
 /// A [`VolumeRecord`] by volume name.
 pub const VOLUME_PREFIX: &str = "catalog/volumes/";
-/// The name of each volume that was deleted without a majority, by volume id.
-pub const ABANDONED_PREFIX: &str = "catalog/abandoned/";
-/// By volume name, the [`VolumeRecord::rivals`] of its last removed record that had any.
-pub const RIVALS_PREFIX: &str = "rivals/";
 /// A [`HostReport`] by host name.
 pub const STATUS_PREFIX: &str = "status/";
 /// An [`Intent`] by [`Intent::get_key`].
 pub const INTENT_PREFIX: &str = "intents/";
-/// A [`Tombstone`] by volume id, so that an old report does not bring the name back.
+/// The name of each deleted volume, by volume id, so that an old report does not bring it back.
 pub const DELETED_PREFIX: &str = "deleted/";
 
 pub(crate) fn encode(record: &impl Serialize) -> String {
@@ -70,21 +64,14 @@ pub(crate) fn get_volume_key(name: &str) -> String {
     format!("{VOLUME_PREFIX}{name}")
 }
 
-pub(crate) fn get_rivals_key(name: &str) -> String {
-    format!("{RIVALS_PREFIX}{name}")
-}
-
 pub(crate) fn get_tombstone_key(volume: VolumeId) -> String {
     format!("{DELETED_PREFIX}{volume}")
 }
 
-pub(crate) fn get_abandoned_key(volume: VolumeId) -> String {
-    format!("{ABANDONED_PREFIX}{volume}")
-}
-
-/// Whether the tombstone in `entry` allows a host to delete its replica.
+/// Whether the tombstone in `entry` allows a host to delete its replica. Until its migration, a store
+/// also has values of another type, for the volumes that were deleted without a majority.
 pub(crate) fn is_deletion(entry: &Entry) -> bool {
-    matches!(decode(entry), Some(Tombstone::Deleted(_)))
+    decode::<String>(entry).is_some()
 }
 
 pub(crate) fn get_delete_key(volume: VolumeId) -> String {
@@ -95,15 +82,6 @@ pub(crate) fn get_create_key(name: &str) -> String {
     format!("{INTENT_PREFIX}create/{name}")
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(untagged)]
-pub enum Tombstone {
-    /// A majority committed the deletion of the volume that had this name.
-    Deleted(String),
-    /// The volume only lost its name. Replicas that did not answer may hold later writes, and stay.
-    Abandoned { name: String },
-}
-
 /// Names one continuous history of the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -112,7 +90,7 @@ pub struct Identity {
     pub history: u64,
 }
 
-/// The part of a volume's config that the catalog follows.
+/// The part of a volume's config that the catalog follows. No create takes a name that has a record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeRecord {
     pub volume: VolumeId,
@@ -125,9 +103,12 @@ pub struct VolumeRecord {
     pub version: (u64, u64),
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<VolumeId>,
-    /// The other volumes that hosts hold under this name. Only the reconciler adds any.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub rivals: Vec<VolumeLocation>,
+    /// See [`qvol_core::CatalogCopy::duplicates`].
+    #[serde(default, alias = "rivals", skip_serializing_if = "Vec::is_empty")]
+    pub duplicates: Vec<VolumeLocation>,
+    /// The volume was deleted without a majority. It is not listed, but its replicas may return.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_abandoned: bool,
 }
 
 impl From<&VolumeConfig> for VolumeRecord {
@@ -139,7 +120,8 @@ impl From<&VolumeConfig> for VolumeRecord {
             nodes: Vec::from_iter(voters.map(|voter| voter.node).collect::<BTreeSet<_>>()),
             version: (config.version.epoch.number, config.version.generation),
             recovered_from: config.recovered_from,
-            rivals: Vec::new(),
+            duplicates: Vec::new(),
+            is_abandoned: false,
         }
     }
 }
@@ -153,20 +135,31 @@ impl VolumeRecord {
             nodes,
             version: (0, 0),
             recovered_from: None,
-            rivals: Vec::new(),
+            duplicates: Vec::new(),
+            is_abandoned: false,
         }
     }
 
-    /// Returns the write that keeps the rivals for the next volume of `name`, once this record is removed.
-    pub(crate) fn build_rivals_write(&self, name: &str) -> Option<(String, Option<String>)> {
-        (!self.rivals.is_empty()).then(|| (get_rivals_key(name), Some(encode(&self.rivals))))
+    /// Returns the record that keeps the name for the duplicates, once this volume is deleted.
+    pub(crate) fn build_next_record(&self) -> Option<Self> {
+        let (first, duplicates) = self.duplicates.split_first()?;
+        Some(Self { duplicates: duplicates.to_vec(), ..Self::from_location(first.clone()) })
+    }
+
+    /// Returns this record with the size, hosts and version of `newer`, which is of the same volume.
+    pub(crate) fn merge_config(&self, newer: &Self) -> Self {
+        Self {
+            duplicates: self.duplicates.clone(),
+            is_abandoned: self.is_abandoned,
+            ..newer.clone()
+        }
     }
 
     pub fn get_location(&self) -> VolumeLocation {
         VolumeLocation { volume: self.volume, nodes: self.nodes.clone() }
     }
 
-    /// Whether the two differ in nothing but the version and the rivals.
+    /// Whether the two have the same volume, size and hosts.
     pub fn is_equivalent(&self, other: &Self) -> bool {
         (self.volume, self.size_bytes, &self.nodes)
             == (other.volume, other.size_bytes, &other.nodes)

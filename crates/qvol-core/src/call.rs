@@ -18,8 +18,6 @@ pub enum Call {
     GetCatalog,
     /// Merges the hosts by version and replaces the volume locations. Returns [`Reply::Done`].
     SetCatalog(CatalogCopy),
-    /// Removes a deleted volume from the values of [`CatalogCopy::successors`]. Returns [`Reply::Done`].
-    RemoveSuccessor(VolumeId),
     /// Resolves a name as an NBD handshake does. Returns [`Reply::Location`], or
     /// [`CallError::NotFound`] only if the name is known not to exist. A selector with the id of a
     /// deleted volume gets [`CallError::Deleted`].
@@ -40,7 +38,7 @@ pub enum HostCall {
     /// Returns [`Reply::Host`].
     GetStatus,
     /// Returns [`Reply::Host`], whose configs have no `events` and no `epoch_history`. Those are
-    /// most of the bytes, and a survey of all hosts needs neither. A recovered volume keeps its last epoch.
+    /// most of the bytes, and a survey of all hosts needs neither.
     GetBriefStatus,
     /// Continues one of those two after a [`Reply::HostPage`]. The calling gateway does that by itself.
     GetStatusPage {

@@ -90,60 +90,49 @@ pub struct CatalogCopy {
     pub hosts: Arc<BTreeMap<NodeId, HostInfo>>,
     /// By volume name.
     pub volumes: Arc<BTreeMap<String, VolumeLocation>>,
-    /// By name, the volumes that have it too, besides the one in `volumes`. Normally empty.
-    pub rivals: Arc<BTreeMap<String, Vec<VolumeLocation>>>,
-    /// The name of each volume that was deleted without a majority, and so may serve again. A node
-    /// never removes an entry, whatever the store loses.
+    /// By name, the other volumes that have it. Empty unless the store lost that name, or a release
+    /// before 0.3.0 reused it.
+    pub duplicates: Arc<BTreeMap<String, Vec<VolumeLocation>>>,
+    /// The name that is reserved for each volume that was deleted without a majority. These are not
+    /// in `volumes`.
     pub abandoned_volumes: Arc<BTreeMap<VolumeId, String>>,
-    /// The volume that took the name of each key, as peers reported it while the fields above did
-    /// not show it. Local to a node.
-    pub successors: Arc<BTreeMap<VolumeId, VolumeLocation>>,
-    /// The name of each volume that was a rival in a removed record, until the store lists it again.
-    /// Local to a node, and not sent to peers.
-    #[serde(skip)]
-    pub orphaned_rivals: Arc<BTreeMap<VolumeId, String>>,
 }
 
 impl CatalogCopy {
-    /// Whether the store has recorded that `volume` does not own `name`.
-    pub fn has_lost_name(&self, name: &str, volume: VolumeId) -> bool {
+    /// Returns the listed volume of `name`, and its duplicates.
+    pub fn list_locations(&self, name: &str) -> impl Iterator<Item = &VolumeLocation> {
+        self.volumes.get(name).into_iter().chain(self.duplicates.get(name).into_iter().flatten())
+    }
+
+    /// Returns the listed volume of `name`, if the store recorded it although it knew of `volume`.
+    /// Any other listing may predate `volume`.
+    pub fn find_other_owner(&self, name: &str, volume: VolumeId) -> Option<VolumeId> {
+        let is_duplicate = self.duplicates.get(name)?.iter().any(|it| it.volume == volume);
+        Some(self.volumes.get(name)?.volume).filter(|_| is_duplicate)
+    }
+
+    /// Whether `volume` was deleted without a majority, or another volume has its `name`.
+    pub fn is_leftover(&self, name: &str, volume: VolumeId) -> bool {
         self.abandoned_volumes.contains_key(&volume)
-            || self.rivals.get(name).is_some_and(|all| all.iter().any(|it| it.volume == volume))
-            || (self.orphaned_rivals.contains_key(&volume) && !self.is_listed(name, volume))
+            || self.find_other_owner(name, volume).is_some()
     }
 
-    pub(crate) fn is_listed(&self, name: &str, volume: VolumeId) -> bool {
-        self.volumes.get(name).is_some_and(|listed| listed.volume == volume)
-    }
-
-    /// Returns the volume that the store has given `name` to, if `volume` is known to have lost it.
-    /// A listing alone does not show that, because it may predate `volume`.
-    pub fn find_listed_successor(&self, name: &str, volume: VolumeId) -> Option<&VolumeLocation> {
-        self.volumes.get(name).filter(|listed| {
-            self.has_lost_name(name, volume) && !self.has_lost_name(name, listed.volume)
-        })
-    }
-
-    /// As [`Self::find_listed_successor`], with the reports of peers too.
-    pub fn find_successor(&self, name: &str, volume: VolumeId) -> Option<&VolumeLocation> {
-        self.find_listed_successor(name, volume).or_else(|| self.successors.get(&volume))
-    }
-
-    /// Returns each listed volume that has a successor, with its name.
-    pub(crate) fn list_outdated_owners(&self) -> impl Iterator<Item = (VolumeId, &String)> {
-        let listings = self.volumes.iter().take_while(|_| !self.successors.is_empty());
-        let owners = listings.map(|(name, listed)| (listed.volume, name));
-        owners.filter(|(volume, _)| self.successors.contains_key(volume))
-    }
-
-    /// Returns each abandoned volume and each rival, with its name.
-    pub(crate) fn list_former_owners(&self) -> impl Iterator<Item = (VolumeId, &String)> {
-        let rivals =
-            self.rivals.iter().flat_map(|(name, all)| all.iter().map(move |it| (it.volume, name)));
-        self.abandoned_volumes
-            .iter()
-            .chain(&*self.orphaned_rivals)
-            .map(|(volume, name)| (*volume, name))
-            .chain(rivals)
+    /// Whether `other`, which has the same name and is not known to be deleted, keeps the plain name
+    /// from `config`'s volume even while it has no majority. `stored_owner` is the volume that a
+    /// current store lists, and `other_source` the `recovered_from` of `other`.
+    pub fn is_name_owned_by(
+        &self,
+        config: &VolumeConfig,
+        stored_owner: Option<VolumeId>,
+        other: VolumeId,
+        other_source: Option<VolumeId>,
+    ) -> bool {
+        let owner = stored_owner.or_else(|| self.find_other_owner(&config.name, config.volume));
+        // Before 0.3.0 a recovery kept the name, and the store may not have followed it yet.
+        let is_recovery =
+            other_source == Some(config.volume) && !self.is_leftover(&config.name, other);
+        other != config.volume
+            && config.recovered_from != Some(other)
+            && (owner == Some(other) || is_recovery)
     }
 }

@@ -175,13 +175,6 @@ impl Context {
         self.ask_route(hint.volume);
     }
 
-    /// Records a peer's report of `successor`, unless the peer has missed its deletion.
-    pub fn record_successor(&mut self, name: &str, volume: VolumeId, successor: &VolumeLocation) {
-        if self.routes.get(successor.volume).is_none_or(|route| !route.is_deleted) {
-            self.directory.record_successor(name, volume, successor);
-        }
-    }
-
     pub fn ask_route(&mut self, volume: VolumeId) {
         for node in self.routes.start_query(volume, self.now) {
             self.send(node, Message::Locate(volume));

@@ -48,6 +48,7 @@ pub use client::{
     OpenedVolume, Segment,
 };
 pub use client_id::{ClientId, ClientName, GuestName, NamespacedPid, Peer, ProcessId};
+pub use discovery::names::{NameKind, validate_chosen_name};
 pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarget};
 pub use gateway::{Event, Gateway, GatewayOptions, Role};
 pub use ids::{

@@ -11,32 +11,30 @@ use std::{
 
 use qvol_core::{CatalogCopy, NodeId, compute_checksum};
 
+mod legacy;
+
 pub const CATALOG_FILE: &str = "catalog";
 /// Holds the last working address of each host name.
 pub const ADDRESS_FILE: &str = "addresses";
 
-/// Ends with the format's version. The CRC32C of the encoded snapshot, and that snapshot, follow.
-const MAGIC: &[u8] = b"qvolcat4";
-/// Names a second link to the saved file. An earlier program replaces the first with an empty catalog
-/// before it refuses the data directory.
-const LINK_EXTENSION: &str = "4";
-/// Version 3 has no orphaned rivals.
-const VERSION_3_MAGIC: &[u8] = b"qvolcat3";
-/// Version 2 has no abandoned volumes and no successors.
-const VERSION_2_MAGIC: &[u8] = b"qvolcat2";
-/// Release 0.1.0 saved no rivals.
-const VERSION_1_MAGIC: &[u8] = b"qvolcat1";
+/// Ends with the format's version. The CRC32C of the catalog in CBOR, and that CBOR, follow. Its
+/// fields are named, so a new one with a default needs no new version.
+const MAGIC: &[u8] = b"qvolcat5";
+/// Each names a second link to the file that one version saves, the current version first. An earlier
+/// program replaces the file with an empty catalog before it refuses the data directory.
+const LINK_EXTENSIONS: [&str; 2] = ["5", "4"];
 /// Creating thousands of volumes changes the catalog constantly, and each save writes all of it.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the saved catalog, or `None` if there is no usable one: peers have it too.
 pub fn load_catalog(path: &Path) -> Option<CatalogCopy> {
     let result = fs::read(path).and_then(|bytes| {
-        let is_older = [VERSION_2_MAGIC, VERSION_3_MAGIC].iter().any(|it| bytes.starts_with(it));
         // With volumes, the earlier program has accepted the data directory, so its file is newer.
-        let is_erased = is_older && decode_catalog(&bytes).is_none_or(|it| it.volumes.is_empty());
-        let linked = is_erased.then(|| fs::read(path.with_added_extension(LINK_EXTENSION)));
-        let bytes = linked.and_then(Result::ok).unwrap_or(bytes);
+        let is_erased = legacy::has_magic(&bytes)
+            && decode_catalog(&bytes).is_none_or(|it| it.volumes.is_empty());
+        let read_link = |extension| fs::read(path.with_added_extension(extension)).ok();
+        let linked = is_erased.then(|| LINK_EXTENSIONS.into_iter().find_map(read_link));
+        let bytes = linked.flatten().unwrap_or(bytes);
         decode_catalog(&bytes).ok_or_else(|| io::Error::other("damaged, or of another version"))
     });
     if let Err(error) = &result
@@ -52,38 +50,19 @@ fn decode_catalog(bytes: &[u8]) -> Option<CatalogCopy> {
     let (checksum, body) = rest.split_first_chunk()?;
     match magic {
         _ if u32::from_le_bytes(*checksum) != compute_checksum(body) => None,
-        MAGIC => {
-            let (catalog, orphaned_rivals) = decode_body(body)?;
-            Some(CatalogCopy { orphaned_rivals, ..catalog })
-        }
-        VERSION_3_MAGIC => decode_body(body),
-        VERSION_2_MAGIC => {
-            let (hosts, volumes, rivals) = decode_body(body)?;
-            Some(CatalogCopy { hosts, volumes, rivals, ..CatalogCopy::default() })
-        }
-        VERSION_1_MAGIC => {
-            let (hosts, volumes) = decode_body(body)?;
-            Some(CatalogCopy { hosts, volumes, ..CatalogCopy::default() })
-        }
-        _ => None,
+        MAGIC => minicbor_serde::from_slice(body).ok(),
+        _ => legacy::decode_catalog(magic, body),
     }
-}
-
-/// The checksum does not cover the version, but a body of another version has another length.
-fn decode_body<T: serde::de::DeserializeOwned>(body: &[u8]) -> Option<T> {
-    let (value, rest) = postcard::take_from_bytes(body).ok()?;
-    rest.is_empty().then_some(value)
 }
 
 /// Replaces the file atomically. After a power loss it may be the previous one, which is harmless.
 fn save_catalog(path: &Path, catalog: &CatalogCopy) -> io::Result<()> {
-    let body =
-        postcard::to_stdvec(&(catalog, &catalog.orphaned_rivals)).map_err(io::Error::other)?;
+    let body = minicbor_serde::to_vec(catalog).map_err(io::Error::other)?;
     let temporary_path = path.with_added_extension("new");
     let mut file = File::create(&temporary_path)?;
     file.write_all(&[MAGIC, &compute_checksum(&body).to_le_bytes(), &body].concat())?;
     file.sync_data()?;
-    let link_path = path.with_added_extension(LINK_EXTENSION);
+    let link_path = path.with_added_extension(LINK_EXTENSIONS[0]);
     _ = fs::remove_file(&link_path);
     _ = fs::hard_link(&temporary_path, link_path);
     fs::rename(temporary_path, path)
@@ -186,21 +165,43 @@ mod tests {
         assert_eq!(load_catalog(&path), Some(build_catalog("second")));
     }
 
-    fn replace_with_version_3(path: &Path, catalog: &CatalogCopy) {
-        let body = postcard::to_stdvec(catalog).unwrap();
-        let bytes = [VERSION_3_MAGIC, &compute_checksum(&body).to_le_bytes(), &body].concat();
+    /// Returns a file of a released `version`, whose only volume is called `name`.
+    fn encode_legacy_file(version: u8, name: Option<&str>) -> Vec<u8> {
+        let encode_id = |id: u64| id.to_le_bytes().to_vec();
+        let encode_text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
+        let encode_location = |id| [encode_id(id), vec![2], encode_id(1), encode_id(2)].concat();
+        // The rack is empty, the NBD socket is absent, and the host drains at version 9.
+        let host = [encode_text("a"), vec![0], encode_text("b:1"), encode_text("b:2")].concat();
+        let host = [host, vec![0, 1], encode_text("b:3"), vec![1, 9]].concat();
+        let maps = [
+            [vec![1], encode_id(1), host].concat(),
+            name.map_or(vec![0], |name| [vec![1], encode_text(name), encode_location(7)].concat()),
+            [vec![1], encode_text("disk"), vec![1], encode_location(8)].concat(),
+            [vec![2], encode_id(9), encode_text("disk"), encode_id(10), encode_text("old")]
+                .concat(),
+            [vec![1], encode_id(8), encode_location(7)].concat(),
+            [vec![1], encode_id(11), encode_text("older")].concat(),
+        ];
+        let body = maps[..[2, 3, 5, 6][usize::from(version) - 1]].concat();
+        [format!("qvolcat{version}").as_bytes(), &compute_checksum(&body).to_le_bytes(), &body]
+            .concat()
+    }
+
+    fn replace_file(path: &Path, bytes: &[u8]) {
         fs::remove_file(path).unwrap();
         fs::write(path, bytes).unwrap();
     }
 
     #[test]
     fn catalog_outlives_a_save_by_an_earlier_program() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("catalog");
-        save_catalog(&path, &build_catalog("first")).unwrap();
-        save_catalog(&path, &build_catalog("second")).unwrap();
-        replace_with_version_3(&path, &CatalogCopy::default());
-        assert_eq!(load_catalog(&path), Some(build_catalog("second")));
+        for version in 2..=4 {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("catalog");
+            save_catalog(&path, &build_catalog("first")).unwrap();
+            save_catalog(&path, &build_catalog("second")).unwrap();
+            replace_file(&path, &encode_legacy_file(version, None));
+            assert_eq!(load_catalog(&path), Some(build_catalog("second")));
+        }
     }
 
     #[test]
@@ -208,48 +209,24 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("catalog");
         save_catalog(&path, &build_catalog("first")).unwrap();
-        replace_with_version_3(&path, &build_catalog("second"));
+        replace_file(&path, &encode_legacy_file(4, Some("second")));
         assert_eq!(load_catalog(&path).unwrap().volumes, build_catalog("second").volumes);
     }
 
     #[test]
-    fn file_of_version_1_is_loaded() {
-        let catalog = build_catalog("disk");
-        let body = postcard::to_stdvec(&(&catalog.hosts, &catalog.volumes)).unwrap();
-        let bytes = [b"qvolcat1", &compute_checksum(&body).to_le_bytes()[..], &body].concat();
-        assert_eq!(decode_catalog(&bytes), Some(catalog));
-    }
-
-    #[test]
-    fn file_of_version_2_is_loaded() {
-        let mut catalog = build_catalog("disk");
-        let rival = VolumeLocation { volume: VolumeId(8), nodes: vec![NodeId(3)] };
-        catalog.rivals = Arc::new([("disk".into(), vec![rival])].into());
-        let body =
-            postcard::to_stdvec(&(&catalog.hosts, &catalog.volumes, &catalog.rivals)).unwrap();
-        let bytes = [b"qvolcat2", &compute_checksum(&body).to_le_bytes()[..], &body].concat();
-        assert_eq!(decode_catalog(&bytes), Some(catalog));
-    }
-
-    #[test]
-    fn file_of_version_3_is_loaded() {
-        let mut catalog = build_catalog("disk");
-        catalog.abandoned_volumes = Arc::new([(VolumeId(8), "disk".into())].into());
-        let CatalogCopy { hosts, volumes, rivals, abandoned_volumes, successors, .. } = &catalog;
-        let body =
-            postcard::to_stdvec(&(hosts, volumes, rivals, abandoned_volumes, successors)).unwrap();
-        let bytes = [b"qvolcat3", &compute_checksum(&body).to_le_bytes()[..], &body].concat();
-        assert_eq!(decode_catalog(&bytes), Some(catalog));
-    }
-
-    #[test]
-    fn orphaned_rivals_are_saved() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("catalog");
-        let mut catalog = build_catalog("disk");
-        catalog.orphaned_rivals = Arc::new([(VolumeId(8), "disk".into())].into());
-        save_catalog(&path, &catalog).unwrap();
-        assert_eq!(load_catalog(&path), Some(catalog));
+    fn file_of_each_released_version_is_loaded() {
+        for (version, expected_duplicates) in [(1, &[][..]), (2, &[8]), (3, &[8, 9]), (4, &[8, 9])]
+        {
+            let catalog = decode_catalog(&encode_legacy_file(version, Some("disk"))).unwrap();
+            let host = &catalog.hosts[&NodeId(1)];
+            assert_eq!((&*host.name, &*host.admin_address), ("a", "b:2"));
+            assert_eq!((host.nbd_address.as_deref(), host.is_draining), (Some("b:3"), true));
+            assert_eq!(catalog.volumes, build_catalog("disk").volumes);
+            let duplicates = catalog.list_locations("disk").skip(1).map(|it| it.volume.0);
+            assert_eq!(Vec::from_iter(duplicates), expected_duplicates);
+            let abandoned = Vec::from_iter(catalog.abandoned_volumes.keys().map(|it| it.0));
+            assert_eq!(abandoned, if version >= 3 { &[10][..] } else { &[] });
+        }
     }
 
     #[test]

@@ -171,57 +171,52 @@ fn uncommitted_deletion_does_not_block_a_handshake() {
 }
 
 #[test]
-fn old_majority_that_returns_after_a_recovery_blocks_only_the_plain_name() {
+fn old_majority_that_returns_after_a_recovery_serves_beside_the_new_volume() {
     let cluster = TestCluster::start(&["--store", "etcd", "--nodes", "6"]);
     let old_id = create_disk(&cluster, &["node4", "node5", "node6"], WRITE_OLD);
     cluster.wait_until_healthy("disk");
     cluster.control_nodes("kill", &["node5", "node6"]);
     cluster.wait_until_state("disk", "unavailable");
-    cluster.run(&["volume", "recover", "disk", "--yes"]);
-    let new_id = get_disk_id(&cluster);
-    run_qemu_io(&cluster.get_uri("node1", "disk"), &[READ_OLD, WRITE_NEW]);
+    let name = cluster.recover_volume("disk", &[]);
+    run_qemu_io(&cluster.get_uri("node1", &name), &[READ_OLD, WRITE_NEW]);
 
     cluster.control_nodes("start", &["node5"]);
-    assert_read_in_time(&cluster.get_uri("node5", "disk"), READ_NEW);
-    let leftover = cluster.find_problem("leftover_volume").unwrap();
-    assert_contains(leftover["action"].as_str().unwrap(), &old_id);
+    assert_read_in_time(&cluster.get_uri("node5", &name), READ_NEW);
+    wait_until("status prints the command that deletes the old volume", || {
+        let problem = cluster.find_problem("volume_unavailable");
+        problem.is_some_and(|it| it["action"].as_str().unwrap().contains(&format!("--id {old_id}")))
+    });
 
     // The cached catalog of node6 knows only the old volume.
     cluster.run_dev(&["store", "kill"]);
     cluster.control_nodes("start", &["node6"]);
     for node in ["node1", "node4", "node6"] {
-        let mut open = build_qemu_io_command(&cluster.get_uri(node, "disk"), &[READ_NEW]);
-        assert_contains(&run_failing_command(&mut open), "several volumes have this name");
-        run_qemu_io(&cluster.get_uri(node, &format!("disk:{old_id}")), &[READ_OLD]);
-        run_qemu_io(&cluster.get_uri(node, &format!("disk:{new_id}")), &[READ_NEW]);
-    }
-
-    cluster.run_dev(&["store", "restore"]);
-    let delete = ["volume", "delete", "disk", "--id", &old_id];
-    let conflict = cluster.find_problem("name_conflict").unwrap();
-    assert_contains(conflict["action"].as_str().unwrap(), &format!("`qvol {}`", delete.join(" ")));
-    wait_until("the delete succeeds", || {
-        cluster.build_command(&delete).output().unwrap().status.success()
-    });
-    for node in ["node1", "node4", "node6"] {
-        assert_read_in_time(&cluster.get_uri(node, "disk"), READ_NEW);
+        assert_read_in_time(&cluster.get_uri(node, "disk"), READ_OLD);
+        assert_read_in_time(&cluster.get_uri(node, &name), READ_NEW);
     }
     assert_eq!(cluster.find_problem("name_conflict"), None);
 }
 
 #[test]
-fn abandoned_volume_whose_majority_returns_is_not_served_under_its_successors_name() {
+fn abandoned_volume_keeps_its_name_until_its_majority_deletes_it() {
     let cluster = TestCluster::start(&["--store", "etcd", "--nodes", "6"]);
     let lost = ["node4", "node5", "node6"];
     let old_id = create_disk(&cluster, &lost, WRITE_OLD);
     wait_until_cached(&cluster, "node1");
     cluster.control_nodes("kill", &lost);
     cluster.run(&["volume", "delete", "disk", "--id", &old_id, "--without-majority"]);
-    create_disk(&cluster, &["node1", "node2", "node3"], WRITE_NEW);
+    wait_until("the volume is hidden", || {
+        cluster.run_json(&["volume", "list"]) == serde_json::json!([])
+    });
+    let error = cluster.run_failing(&["volume", "create", "disk", "--size", "1MiB"]);
+    assert_contains(&error, "reserved");
 
-    cluster.run_dev(&["store", "kill"]);
     cluster.control_nodes("start", &lost);
-    run_qemu_io(&cluster.get_uri("node6", &format!("disk:{old_id}")), &[READ_OLD]);
-    let mut open = build_qemu_io_command(&cluster.get_uri("node6", "disk"), &[READ_NEW]);
-    assert_contains(&run_failing_command(&mut open), "several volumes have this name");
+    run_qemu_io(&cluster.get_uri("node6", "disk"), &[READ_OLD]);
+    let delete = ["volume", "delete", "disk", "--id", &old_id];
+    let leftover = cluster.find_problem("leftover_volume").unwrap();
+    assert_contains(leftover["action"].as_str().unwrap(), &format!("`qvol {}`", delete.join(" ")));
+    cluster.run(&delete);
+    create_disk(&cluster, &["node1", "node2", "node3"], WRITE_NEW);
+    assert_read_in_time(&cluster.get_uri("node6", "disk"), READ_NEW);
 }

@@ -31,13 +31,13 @@ fn start_cluster(options: &[&str]) -> TestCluster {
     cluster.create_volume("vm", "8MiB", &MEMBERS);
     run_qemu_io(&cluster.get_uri("node1", "vm"), &WRITE_OLD);
     wait_until("the writer is released", || cluster.show_volume("vm")["writer"].is_null());
-    wait_until_replicated(&cluster);
+    wait_until_replicated(&cluster, "vm");
     cluster
 }
 
 /// A report can call the third replica complete while its last batch is still deferred.
-fn wait_until_replicated(cluster: &TestCluster) {
-    cluster.wait_until_healthy("vm");
+fn wait_until_replicated(cluster: &TestCluster, volume: &str) {
+    cluster.wait_until_healthy(volume);
     thread::sleep(Duration::from_millis(500));
 }
 
@@ -59,6 +59,20 @@ fn start_guest(cluster: &TestCluster, node: &str) -> TestProcess {
 fn list_volume_ids(cluster: &TestCluster) -> Vec<String> {
     let volumes = cluster.run_json(&["volume", "list"]);
     volumes.as_array().unwrap().iter().map(get_id).collect()
+}
+
+/// Waits until a recovery of `vm` is listed, and returns the names of all such volumes.
+fn list_recovered_names(cluster: &TestCluster) -> Vec<String> {
+    let mut names = Vec::new();
+    wait_until("a recovered volume is listed", || {
+        let volumes = cluster.run_json(&["volume", "list"]);
+        names.extend(
+            volumes.as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap().into()),
+        );
+        names.retain(|name: &String| name.starts_with("vm.r-"));
+        !names.is_empty()
+    });
+    names
 }
 
 fn get_id(volume: &Value) -> String {
@@ -279,12 +293,13 @@ fn one_of_two_concurrent_recoveries_wins() {
     assert_eq!(success_count, 1, "{replies:?}");
     assert!(replies.iter().any(|reply| reply.contains(r#""outcome":"failed""#)), "{replies:?}");
 
-    cluster.wait_until_healthy("vm");
+    let [name] = &list_recovered_names(&cluster).try_into().unwrap();
+    cluster.wait_until_healthy(name);
     cluster.control_nodes("kill", &ALL_NODES[2..]);
     cluster.control_nodes("start", &["node4"]);
     thread::sleep(SETTLE_TIME);
     cluster.control_nodes("start", &["node3", "node5"]);
-    run_qemu_io(&cluster.get_uri("node4", "vm"), &READ_OLD);
+    run_qemu_io(&cluster.get_uri("node4", name), &READ_OLD);
 }
 
 #[test]
@@ -297,24 +312,24 @@ fn recovery_whose_node_paused_does_not_undo_the_repeated_one() {
     cluster.control_nodes("pause", &["node6"]);
     // This fails if the first request had left its node, and wins.
     cluster.build_command(&["volume", "recover", "vm", "--yes"]).output().unwrap();
-    wait_until_replicated(&cluster);
-    let new_id = get_id(&cluster.show_volume("vm"));
+    let [name] = &list_recovered_names(&cluster).try_into().unwrap();
+    wait_until_replicated(&cluster, name);
     // The source misses the write and is slow to catch up, so a second recovery would lose it.
     cluster.run(&["host", "resync-limits", "node3", "--max-rate", "64KiB"]);
     cluster.control_nodes("kill", &["node3"]);
-    run_qemu_io(&cluster.get_uri("node4", "vm"), &["write -P 2 0 8M"]);
+    run_qemu_io(&cluster.get_uri("node4", name), &["write -P 2 0 8M"]);
     thread::sleep(SETTLE_TIME);
     cluster.control_nodes("start", &["node3"]);
     cluster.control_nodes("resume", &["node6"]);
     late_recovery.wait_for_success();
     thread::sleep(SETTLE_TIME);
-    run_qemu_io(&cluster.get_uri("node5", "vm"), &["read -P 2 0 8M"]);
+    run_qemu_io(&cluster.get_uri("node5", name), &["read -P 2 0 8M"]);
     cluster.run(&["host", "resync-limits", "node3", "--reset"]);
     let late_reply = start_recovery(&cluster, "node5", &plans[1]).wait_for_success();
 
-    cluster.wait_until_healthy("vm");
-    run_qemu_io(&cluster.get_uri("node6", "vm"), &READ_NEW);
-    assert_eq!(list_volume_ids(&cluster), [new_id]);
+    cluster.wait_until_healthy(name);
+    run_qemu_io(&cluster.get_uri("node6", name), &READ_NEW);
+    assert_eq!(list_recovered_names(&cluster), [name.as_str()]);
     assert_contains(&late_reply, r#""outcome":"failed""#);
 }
 
@@ -357,34 +372,31 @@ fn operator_chooses_among_copies_and_the_other_stays_until_it_is_deleted() {
     for expected in ["node1", "in doubt", "node3", "intact", "--from HOST"] {
         assert_contains(&error, expected);
     }
-    cluster.run(&["volume", "recover", "vm", "--from", "node1", "--yes"]);
-    run_qemu_io(&cluster.get_uri("node4", "vm"), &READ_NEW);
+    let name = cluster.recover_volume("vm", &["--from", "node1"]);
+    run_qemu_io(&cluster.get_uri("node4", &name), &READ_NEW);
     let plan = cluster.run_json(&["volume", "recover", "vm", "--id", &old_id, "--dry-run"]);
     assert_eq!(plan["survivor"], "node3");
-    assert_contains(&cluster.run(&["volume", "list"]), &old_id);
+    assert!(list_volume_ids(&cluster).contains(&old_id));
 
     cluster.run(&["volume", "delete", "vm", "--id", &old_id, "--without-majority"]);
-    assert_eq!(list_volume_ids(&cluster).len(), 1);
-    run_qemu_io(&cluster.get_uri("node3", "vm"), &READ_NEW);
+    wait_until("only the new volume is listed", || list_volume_ids(&cluster).len() == 1);
+    run_qemu_io(&cluster.get_uri("node3", &name), &READ_NEW);
 }
 
 #[test]
-fn old_majority_that_returns_keeps_its_data_until_one_id_is_deleted() {
+fn old_majority_that_returns_keeps_its_name_and_its_data() {
     let cluster = start_cluster(&[]);
     let old_id = get_id(&cluster.show_volume("vm"));
     lose_majority(&cluster);
-    cluster.run(&["volume", "recover", "vm", "--yes"]);
-    let new_id = get_id(&cluster.show_volume("vm"));
-    run_qemu_io(&cluster.get_uri("node4", "vm"), &WRITE_NEW);
+    let name = &cluster.recover_volume("vm", &[]);
+    run_qemu_io(&cluster.get_uri("node4", name), &WRITE_NEW);
     cluster.control_nodes("start", &MEMBERS[..2]);
-    run_qemu_io(&cluster.get_uri("node1", &format!("vm:{old_id}")), &READ_OLD);
-    run_qemu_io(&cluster.get_uri("node1", &format!("vm:{new_id}")), &READ_NEW);
+    run_qemu_io(&cluster.get_uri("node1", "vm"), &READ_OLD);
+    run_qemu_io(&cluster.get_uri("node1", name), &READ_NEW);
 
-    let error = cluster.run_failing(&["volume", "delete", "vm", "--force"]);
-    [&old_id, &new_id].into_iter().for_each(|id| assert_contains(&error, id));
     let arguments = ["volume", "delete", "vm", "--id", &old_id, "--without-majority"];
     assert_contains(&cluster.run_failing(&arguments), "a majority of its replicas answers");
-    cluster.run(&["volume", "delete", "vm", "--id", &new_id]);
+    cluster.run(&["volume", "delete", name]);
     assert_eq!(list_volume_ids(&cluster), [old_id]);
     run_qemu_io(&cluster.get_uri("node4", "vm"), &READ_OLD);
 }
@@ -393,45 +405,63 @@ fn old_majority_that_returns_keeps_its_data_until_one_id_is_deleted() {
 fn guest_of_the_old_volume_cannot_write_to_the_recovered_one() {
     let cluster = start_cluster(&[]);
     let _guest = start_guest(&cluster, "node1");
-    wait_until_replicated(&cluster);
+    wait_until_replicated(&cluster, "vm");
     lose_majority(&cluster);
-    cluster.run(&["volume", "recover", "vm", "--yes"]);
+    let name = cluster.recover_volume("vm", &[]);
     let mut write = build_qemu_io_command(&cluster.get_uri("node4", "vm@guest"), &WRITE_NEW);
-    assert!(!cluster.spawn("old-guest", &mut write).wait_for_exit().success());
-    run_qemu_io(&cluster.get_uri("node4", "vm"), &READ_OLD);
-    run_qemu_io(&cluster.get_uri("node5", "vm@successor"), &WRITE_NEW);
+    let mut old_guest = cluster.spawn("old-guest", &mut write);
+    thread::sleep(SETTLE_TIME);
+    assert!(old_guest.is_running());
+    run_qemu_io(&cluster.get_uri("node4", &name), &READ_OLD);
+    run_qemu_io(&cluster.get_uri("node5", &format!("{name}@successor")), &WRITE_NEW);
 }
 
 #[test]
-fn name_of_a_volume_whose_hosts_are_gone_can_be_freed() {
+fn name_of_a_volume_whose_hosts_are_gone_is_freed_only_when_they_return_empty() {
     let cluster = start_cluster(&["--nodes", "6"]);
     let id = get_id(&cluster.show_volume("vm"));
     cluster.control_nodes("kill", &MEMBERS);
     assert_contains(&cluster.run_failing(&["volume", "delete", "vm"]), "--without-majority");
     cluster.run(&["volume", "delete", "vm", "--id", &id, "--without-majority"]);
+    wait_until("no node lists the volume", || list_volume_ids(&cluster).is_empty());
+    assert_contains(
+        &cluster.run_failing(&["volume", "create", "vm", "--size", "8MiB"]),
+        "reserved",
+    );
+    assert_contains(&cluster.run_failing(&["volume", "delete", "vm"]), "stays reserved");
+    for action in ["wipe", "start"] {
+        cluster.control_nodes(action, &MEMBERS);
+    }
+    wait_until("the name is free", || {
+        cluster.build_command(&["volume", "delete", "vm"]).output().unwrap().status.success()
+    });
     cluster.create_volume("vm", "8MiB", &[]);
     run_qemu_io(&cluster.get_uri("node4", "vm"), &["read -P 0 0 1M"]);
 }
 
 #[test]
-fn name_of_a_recovered_volume_can_be_reused_while_the_old_hosts_stay_off() {
+fn neither_name_of_a_recovery_is_reused_while_the_old_hosts_stay_off() {
     let cluster = start_cluster(&[]);
     let old_id = get_id(&cluster.show_volume("vm"));
     lose_majority(&cluster);
-    cluster.run(&["volume", "recover", "vm", "--yes"]);
-    cluster.wait_until_healthy("vm");
+    let name = &cluster.recover_volume("vm", &[]);
+    cluster.wait_until_healthy(name);
     cluster.run(&["volume", "delete", "vm", "--id", &old_id, "--without-majority"]);
-    run_qemu_io(&cluster.get_uri("node4", "vm"), &READ_OLD);
-    cluster.run(&["volume", "delete", "vm"]);
-    cluster.create_volume("vm", "8MiB", &[]);
-    run_qemu_io(&cluster.get_uri("node4", "vm"), &["read -P 0 0 1M"]);
+    run_qemu_io(&cluster.get_uri("node4", name), &READ_OLD);
+    cluster.run(&["volume", "delete", name]);
+    for name in ["vm", name] {
+        assert_contains(
+            &cluster.run_failing(&["volume", "create", name, "--size", "8MiB"]),
+            "reserved",
+        );
+    }
 }
 
 #[test]
 fn voter_and_learner_of_a_move_may_not_stop_together() {
     let cluster = start_cluster(&[]);
     run_qemu_io(&cluster.get_uri("node1", "vm"), &["write 0 8M"]);
-    wait_until_replicated(&cluster);
+    wait_until_replicated(&cluster, "vm");
     cluster.run(&["host", "resync-limits", "--max-rate", "64KiB"]);
     cluster.run(&["volume", "move", "vm", "--from", "node3", "--to", "node4", "--no-wait"]);
     cluster.run_failing(&["host", "ok-to-stop", "node2", "node4"]);
@@ -440,22 +470,19 @@ fn voter_and_learner_of_a_move_may_not_stop_together() {
 }
 
 #[test]
-fn plain_name_does_not_select_the_old_volume_while_the_recovered_one_is_down() {
+fn name_of_a_recovered_volume_that_is_down_does_not_select_the_old_volume() {
     let cluster = start_cluster(&[]);
-    let old_id = get_id(&cluster.show_volume("vm"));
     lose_majority(&cluster);
-    cluster.run(&["volume", "recover", "vm", "--yes"]);
-    cluster.wait_until_healthy("vm");
-    let new_id = get_id(&cluster.show_volume("vm"));
+    let name = &cluster.recover_volume("vm", &[]);
+    cluster.wait_until_healthy(name);
     cluster.control_nodes("start", &MEMBERS[..2]);
-    let old_uri = cluster.get_uri("node1", &format!("vm:{old_id}"));
+    let old_uri = cluster.get_uri("node1", "vm");
     run_qemu_io(&old_uri, &READ_OLD);
     thread::sleep(SETTLE_TIME);
     cluster.control_nodes("kill", &ALL_NODES[2..]);
     run_qemu_io(&old_uri, &READ_OLD);
 
-    let error = cluster.run_failing(&["volume", "delete", "vm", "--force"]);
-    [&old_id, &new_id].into_iter().for_each(|id| assert_contains(&error, id));
+    cluster.run_failing(&["volume", "delete", name]);
     run_qemu_io(&old_uri, &READ_OLD);
 }
 
@@ -477,8 +504,7 @@ fn recovery_that_times_out_is_cancelled_for_good() {
     assert_contains(&recovery.read_log(), "nothing was changed");
     thread::sleep(SETTLE_TIME);
     assert_eq!(list_volume_ids(&cluster), old_ids);
-    cluster.run(&arguments);
-    run_qemu_io(&cluster.get_uri("node4", "vm"), &READ_OLD);
+    run_qemu_io(&cluster.get_uri("node4", &cluster.recover_volume("vm", &[])), &READ_OLD);
 }
 
 #[test]

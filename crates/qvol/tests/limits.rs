@@ -79,6 +79,6 @@ fn limits_survive_bad_input_and_a_recovery() {
     cluster.wait_until_healthy("vm");
     cluster.control_nodes("kill", &["node2", "node3"]);
     cluster.wait_until_state("vm", "unavailable");
-    cluster.run(&["volume", "recover", "vm", "--yes"]);
-    assert_eq!(cluster.show_volume("vm")["limits"], limits);
+    let name = cluster.recover_volume("vm", &[]);
+    assert_eq!(cluster.show_volume(&name)["limits"], limits);
 }

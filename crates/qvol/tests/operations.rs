@@ -255,7 +255,7 @@ fn status_and_ok_to_stop_follow_failures_with_the_store_down() {
 }
 
 #[test]
-fn recover_restores_three_replicas_from_one_and_supersedes_the_old_volume() {
+fn recover_restores_three_replicas_from_one_under_a_new_name() {
     let cluster = start_cluster_with_data(&[]);
     let old_id = cluster.show_volume("vm")["id"].take();
     cluster.run_dev(&["store", "stall"]);
@@ -270,20 +270,31 @@ fn recover_restores_three_replicas_from_one_and_supersedes_the_old_volume() {
     }
     assert_eq!(cluster.show_volume("vm")["id"], old_id);
 
-    let new_id =
-        cluster.run_json(&["volume", "recover", "vm", "--yes", "--without-store"])["new_volume_id"]
-            .take();
-    run_qemu_io(&cluster.get_uri("node4", "vm"), &READ_PATTERN);
-    run_qemu_io(&cluster.get_uri("node5", "vm"), &["write -P 4 20M 1M"]);
-    wait_until("vm has three complete replicas", || {
-        let volume = cluster.show_volume("vm");
+    let name = &cluster.recover_volume("vm", &["--without-store"]);
+    let new_id = cluster.show_volume(name)["id"].take();
+    assert_eq!(*name, format!("vm.r-{}", new_id.as_str().unwrap()));
+    assert_contains(&cluster.run(&["volume", "uri", name, "--format", "qemu"]), "serial=vm,");
+    run_qemu_io(&cluster.get_uri("node4", name), &READ_PATTERN);
+    run_qemu_io(&cluster.get_uri("node5", name), &["write -P 4 20M 1M"]);
+    wait_until("the new volume has three complete replicas", || {
+        let volume = cluster.show_volume(name);
         volume["state"] == "healthy" && list_replica_nodes(&volume).len() == 3
     });
 
     cluster.control_nodes("wipe", &["node1"]);
     cluster.control_nodes("start", &["node1"]);
     cluster.run_dev(&["store", "restore"]);
-    run_qemu_io(&cluster.get_uri("node1", "vm"), &["read -P 4 20M 1M"]);
-    assert_eq!(cluster.run_json(&["volume", "resize", "vm", "--size", "1GiB"])["id"], new_id);
-    assert_eq!(cluster.run_json(&["volume", "list"]).as_array().unwrap().len(), 1);
+    run_qemu_io(&cluster.get_uri("node1", name), &["read -P 4 20M 1M"]);
+    assert_eq!(cluster.run_json(&["volume", "resize", name, "--size", "1GiB"])["id"], new_id);
+    cluster.run(&[
+        "volume",
+        "delete",
+        "vm",
+        "--id",
+        old_id.as_str().unwrap(),
+        "--without-majority",
+    ]);
+    wait_until("only the new volume is listed", || {
+        cluster.run_json(&["volume", "list"]).as_array().unwrap().len() == 1
+    });
 }

@@ -69,6 +69,8 @@ class Cluster:
         self.directory = create_directory()
         self.config_path = self.directory / "qvol.toml"
         self.nodes = {}
+        # The volume that methods act on by default.
+        self.volume_name = "disk"
 
     def edit_config(self, pattern, replacement):
         text, count = re.subn(pattern, replacement, self.config_path.read_text())
@@ -241,13 +243,36 @@ class Cluster:
         command = f"volume create {name} --size {size} --nodes {','.join(nodes)} --json"
         return json.loads(run_command(*self.build_command(command)).stdout)["id"]
 
-    def show_volume(self, name="disk", via=None):
-        return self.query_json(f"volume show {name}", via)
+    def select_volume(self, name):
+        return self.volume_name if name is None else name
 
-    def list_replica_hosts(self, name="disk"):
+    def try_recover_volume(self, options="", **cli_options):
+        """If that creates a volume, it becomes the default one. Returns the command's result."""
+        command = f"volume recover {self.volume_name} --yes {options}"
+        result = self.try_cli(command, **cli_options)
+        if match := re.search(r"Copying (\S+) to other hosts", result.text):
+            self.volume_name = match[1]
+        return result
+
+    def recover_volume(self, options="", **cli_options):
+        """Retries until it succeeds. Returns the new volume's name, which becomes the default."""
+        require_condition(
+            lambda: self.try_recover_volume(options, **cli_options).returncode == 0,
+            60,
+            f"the recovery of {self.volume_name}",
+            1,
+        )
+        return self.volume_name
+
+    def show_volume(self, name=None, via=None):
+        return self.query_json(f"volume show {self.select_volume(name)}", via)
+
+    def list_replica_hosts(self, name=None):
         return sorted(replica["node"] for replica in self.show_volume(name)["replicas"])
 
-    def wait_until_healthy(self, name="disk", controller=None, via=None):
+    def wait_until_healthy(self, name=None, controller=None, via=None):
+        name = self.select_volume(name)
+
         def is_healthy():
             volume = self.show_volume(name, via)
             return volume.get("state") == "healthy" and controller in (
@@ -259,32 +284,37 @@ class Cluster:
             is_healthy, 80, f"{name} to be healthy with controller={controller}"
         )
 
-    def get_qemu_arguments(self, options="", name="disk"):
+    def get_qemu_arguments(self, options="", name=None):
+        name = self.select_volume(name)
         return self.query_json(f"volume uri {name} {options}")["qemu_arguments"]
 
-    def get_uri(self, name, export="disk"):
+    def get_uri(self, name, export=None):
+        export = self.select_volume(export)
         return f"nbd+unix:///{export}?socket={self.nodes[name].nbd_socket}"
 
     def get_tcp_address(self, name):
         return parse_address(self.nodes[name].nbd_address)
 
-    def connect_client(self, name="node1", export="disk", timeout=30):
-        return NbdClient(self.nodes[name].nbd_socket, export, timeout)
+    def connect_client(self, name="node1", export=None, timeout=30):
+        return NbdClient(
+            self.nodes[name].nbd_socket, self.select_volume(export), timeout
+        )
 
-    def connect_at_controller(self, name="node1", export="disk"):
+    def connect_at_controller(self, name="node1", export=None):
         """Writes the last block through the node, which moves the controller and the reads there."""
+        export = self.select_volume(export)
         client = self.connect_client(name, export, 60)
         client.write(client.size - 4096, b"x" * 4096)
         self.wait_until_healthy(export.split("@")[0], controller=name)
         return client
 
-    def fill_volume(self, name, mib_count, export="disk"):
+    def fill_volume(self, name, mib_count, export=None):
         data = os.urandom(MIB)
         with self.connect_client(name, export) as client:
             for index in range(mib_count):
                 client.write(index * MIB, data)
 
-    def write_block(self, name, label="data", export="disk", index=0):
+    def write_block(self, name, label="data", export=None, index=0):
         with self.connect_client(name, export) as client:
             client.write_block(index, label)
 
@@ -300,12 +330,12 @@ class Cluster:
         except NbdError as error:
             return str(error)
 
-    def try_read_label(self, name, export="disk", timeout=30, index=0):
+    def try_read_label(self, name, export=None, timeout=30, index=0):
         return self.try_client(
             name, export, timeout, lambda client: client.read_label(index)
         )
 
-    def try_write_block(self, name, export="disk", timeout=30, index=0):
+    def try_write_block(self, name, export=None, timeout=30, index=0):
         return self.try_client(
             name, export, timeout, lambda client: client.try_write_block(index)
         )

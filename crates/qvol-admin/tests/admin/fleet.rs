@@ -15,6 +15,7 @@ pub const COMMIT_INDEX: LogIndex = 1000;
 pub struct Fleet {
     pub hosts: BTreeMap<NodeId, HostStatus>,
     pub volumes: BTreeMap<String, VolumeLocation>,
+    pub duplicates: BTreeMap<String, Vec<VolumeLocation>>,
     pub abandoned_volumes: BTreeMap<VolumeId, String>,
     /// What these hosts' catalogs say about any name.
     pub listings: BTreeMap<NodeId, StoredName>,
@@ -224,8 +225,8 @@ impl Fleet {
             Call::GetCatalog => Some(Reply::Catalog(CatalogCopy {
                 hosts: Arc::new(self.hosts.iter().map(|(id, h)| (*id, h.host.clone())).collect()),
                 volumes: Arc::new(self.volumes.clone()),
+                duplicates: Arc::new(self.duplicates.clone()),
                 abandoned_volumes: Arc::new(self.abandoned_volumes.clone()),
-                ..CatalogCopy::default()
             })),
             _ => Some(Reply::Done),
         }

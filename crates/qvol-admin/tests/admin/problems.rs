@@ -171,3 +171,17 @@ fn rack_that_was_drained_and_stopped_is_no_problem() {
     let problems = TestServer::start(fleet).client.get_status().unwrap().problems;
     assert!(problems.iter().all(|it| it.subject == "store"), "{problems:?}");
 }
+
+#[test]
+fn source_of_a_recovery_is_unavailable_until_it_is_deleted() {
+    let mut fleet = Fleet::new(7);
+    let source = fleet.add_volume("vm", [1, 2, 3]).volume;
+    fleet.remove_controller("vm");
+    (2..4).for_each(|index| fleet.silence_host(index));
+    let name = "vm.r-0000000000000007";
+    fleet.add_volume(name, [4, 5, 6]);
+    std::sync::Arc::make_mut(&mut fleet.get_controller(name).config).recovered_from = Some(source);
+    let problem = find_problem(fleet, "volume_unavailable");
+    assert_contains(&problem, &format!("recovered as {name}"));
+    assert_contains(&problem, &format!("`qvol volume delete vm --id {source} --without-majority`"));
+}

@@ -63,9 +63,9 @@ fn unknown_query_key_is_refused() {
 #[test]
 fn listed_volume_without_a_majority_is_no_leftover_of_an_older_volume_that_serves() {
     let mut fleet = Fleet::new(7);
-    let abandoned = fleet.add_volume("vm", [1, 2, 3]).volume;
+    let duplicate = fleet.add_volume("vm", [1, 2, 3]);
     let listed = fleet.add_volume("vm", [4, 5, 6]).volume;
-    fleet.abandoned_volumes.insert(abandoned, "vm".into());
+    fleet.duplicates.insert("vm".into(), vec![(&*duplicate).into()]);
     fleet.remove_controller("vm");
     (5..7).for_each(|index| fleet.silence_host(index));
     let server = TestServer::start(fleet);
@@ -79,5 +79,5 @@ fn listed_volume_without_a_majority_is_no_leftover_of_an_older_volume_that_serve
     assert!(!server.client.check_stop(&selection).unwrap().is_ok);
     assert_eq!(server.client.get_volume("vm").unwrap().id, listed.to_string());
     let error = server.client.pin_volume(&"vm".into()).unwrap_err();
-    assert_contains(&error.message, &abandoned.to_string());
+    assert_contains(&error.message, &duplicate.volume.to_string());
 }

@@ -6,7 +6,7 @@ use crate::assert_contains;
 
 fn build_disk(endpoint: Endpoint) -> GuestDisk {
     let export = "vm:00000000000000ff@guest1".parse().unwrap();
-    GuestDisk { export, endpoint, bus: Bus::Virtio }
+    GuestDisk { export, original_name: None, endpoint, bus: Bus::Virtio }
 }
 
 #[test]

@@ -2,15 +2,16 @@
 
 use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
-use futures::{StreamExt, channel::oneshot, future::join_all, stream};
+use futures::{StreamExt, channel::oneshot, stream};
 use qvol_core::{
-    CallError, Command, CommandAction, CommandOutcome, NodeId, REPLICA_COUNT, VolumeId,
-    VolumeLocation, flow::Backoff, validate_name, validate_size,
+    CallError, Command, CommandAction, CommandOutcome, NodeId, REPLICA_COUNT, VolumeLocation,
+    flow::Backoff, validate_chosen_name, validate_name, validate_size,
 };
 
 use super::{
+    abandonment::abandon_volume,
     context::{Context, Outcome},
-    create::{build_exists_error, find_existing_volume, get_outcome},
+    create::{build_exists_error, build_reserved_error, find_existing_volume, get_outcome},
     deletion::{cancel_create, send_command, write_tombstone},
     drain::list_diverged_volumes,
     follow::update_record,
@@ -69,7 +70,9 @@ pub(super) async fn run_operation(
             request.run_intent(Action::Delete { name, location, last_index, tail }).await?
         }
         Operation::AbandonVolume { name, volume } => {
-            request.write_tombstone(volume, Tombstone::Abandoned { name }).await?
+            let abandon = async || Ok(abandon_volume(context, &name, volume).await?);
+            request.retry_or_explain(abandon).await.map_err(IntentError::UnknownOutcome)?;
+            OperationReply::Done
         }
         Operation::CheckDeletion(volume) => {
             let key = get_tombstone_key(volume);
@@ -93,12 +96,6 @@ pub(super) async fn run_operation(
     };
     io.run_until(io.get_time() + FINAL_SYNC_TIMEOUT, context.syncer.refresh()).await;
     Ok(reply)
-}
-
-/// Whether a volume that was deleted without a majority has regained one, and still has `name`.
-async fn is_abandoned_volume_serving(context: &Context, name: &str) -> bool {
-    let locations = context.surveyor.state.borrow().volumes.list_released(|it| it == name);
-    join_all(locations.iter().map(|location| context.io.is_serving(location))).await.contains(&true)
 }
 
 async fn describe_intents(context: &Context) -> Result<Vec<PendingIntent>, Failure> {
@@ -136,7 +133,7 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
 }
 
 fn validate_spec(spec: &VolumeSpec) -> Result<(), String> {
-    validate_name(&spec.name)?;
+    validate_chosen_name(&spec.name)?;
     validate_size(spec.size_bytes)?;
     spec.nodes.iter().try_for_each(|name| validate_name(name))?;
     if spec.nodes.len() > REPLICA_COUNT || BTreeSet::from_iter(&spec.nodes).len() < spec.nodes.len()
@@ -283,11 +280,8 @@ impl Request<'_> {
             self.retry(async || context.surveyor.survey_hosts(Duration::from_millis(100)).await)
                 .await?;
             if self.retry(async || find_existing_volume(context, &name).await).await?.is_some() {
-                return Err(build_exists_error(&name));
+                return Err(self.explain_existing_name(&name).await);
             }
-        }
-        if is_abandoned_volume_serving(context, &name).await {
-            return Err(build_exists_error(&name));
         }
         self.wait_for_hosts(&spec, placement_deadline).await?;
 
@@ -311,6 +305,12 @@ impl Request<'_> {
         let guards = vec![Guard::Equals(volume_key.clone(), None)];
         let location = self.submit_intent(intent.clone(), guards, resolve_conflict).await?;
         location.ok_or_else(|| build_exists_error(&name))
+    }
+
+    async fn explain_existing_name(&self, name: &str) -> IntentError {
+        let catalog = self.context.io.get_local_catalog().await.unwrap_or_default();
+        let reserved = catalog.abandoned_volumes.iter().find(|(_, other)| *other == name);
+        reserved.map_or_else(|| build_exists_error(name), |(id, _)| build_reserved_error(name, *id))
     }
 
     async fn wait_for_hosts(
@@ -369,12 +369,12 @@ impl Request<'_> {
 
     async fn resize_named_volume(&self, name: &str, size_bytes: u64) -> OperationResult {
         // The record may be of a volume that has just been deleted.
-        while let Some(location) = self.find_volume(name).await? {
-            let volume = location.volume;
+        let mut missing_volume = None;
+        while let Some(location) = self.find_volume(name).await?
+            && missing_volume.replace(location.volume) != Some(location.volume)
+        {
             match self.resize_volume(name, location, size_bytes).await {
-                Err(IntentError::NotFound(_)) => {
-                    self.context.surveyor.state.borrow_mut().volumes.mark_released(volume)
-                }
+                Err(IntentError::NotFound(_)) => {}
                 result => return result,
             }
         }
@@ -406,14 +406,9 @@ impl Request<'_> {
             }
         }
         // If this fails, the catalog follows the hosts' reports.
-        let _ = self.write_tombstone(location.volume, Tombstone::Deleted(name)).await;
+        let write = async || Ok(write_tombstone(self.context, location.volume, &name).await?);
+        let _ = self.retry_or_explain(write).await;
         Ok(OperationReply::Outcome(CommandOutcome::Done))
-    }
-
-    async fn write_tombstone(&self, volume: VolumeId, tombstone: Tombstone) -> OperationResult {
-        let write = async || Ok(write_tombstone(self.context, volume, &tombstone).await?);
-        self.retry_or_explain(write).await.map_err(IntentError::UnknownOutcome)?;
-        Ok(OperationReply::Done)
     }
 
     async fn set_draining(&self, host: String, is_draining: bool) -> OperationResult {

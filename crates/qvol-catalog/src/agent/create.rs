@@ -13,7 +13,7 @@ use super::{
     follow::may_take_name,
     intent::{is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome},
     io::{Failure, build_reply_error},
-    volume::{finish_intent, has_tombstone},
+    volume::{finish_intent, is_deleted_or_abandoned},
 };
 use crate::{Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
 
@@ -26,8 +26,18 @@ pub(super) fn build_exists_error(name: &str) -> IntentError {
     ))
 }
 
+pub(super) fn build_reserved_error(name: &str, volume: VolumeId) -> IntentError {
+    IntentError::AlreadyExists(format!(
+        "the name {name} is reserved for volume {volume}, which was deleted without a majority and \
+         exists again if its hosts return: choose another name"
+    ))
+}
+
 /// The outcome of `intent`, given that `record` has its name.
 pub(super) fn get_outcome(intent: &Intent, name: &str, record: &VolumeRecord) -> Outcome {
+    if record.is_abandoned {
+        return Err(build_reserved_error(name, record.volume));
+    }
     let is_own = intent.get_volume_range(name).contains(&record.volume);
     is_own.then(|| Some(record.get_location())).ok_or_else(|| build_exists_error(name))
 }
@@ -45,8 +55,9 @@ pub(super) async fn find_existing_volume(
     for record in records {
         let has_lost_host =
             record.nodes.iter().any(|it| context.surveyor.state.borrow().is_unreachable(*it));
-        if context.io.get_entry(&get_tombstone_key(record.volume)).await?.is_some() {
-            context.surveyor.state.borrow_mut().volumes.mark_released(record.volume);
+        let tombstone = context.io.get_entry(&get_tombstone_key(record.volume)).await?;
+        if tombstone.as_ref().is_some_and(is_deletion) {
+            context.surveyor.state.borrow_mut().volumes.mark_deleted(record.volume);
         } else if !has_lost_host || may_take_name(context, name, &record).await {
             return Ok(Some(record));
         }
@@ -171,7 +182,7 @@ fn discard_pending_replicas(context: &Rc<Context>, volume: VolumeId, nodes: Vec<
 ///
 /// A restore lets two intents for one name pass the store's guards. Each makes its pending replicas
 /// before it asks the hosts, so at least one sees the other, and waits for it or discards it.
-async fn find_rival_volume(
+async fn find_other_volume(
     context: &Rc<Context>,
     name: &str,
     volume: VolumeId,
@@ -196,25 +207,17 @@ async fn find_rival_volume(
     if let Some(record) = find_existing_volume(context, name).await? {
         return Ok(Some(record));
     }
-    let mut rivals = context.surveyor.state.borrow().list_pending_replicas(get_name_range(name));
-    rivals.retain(|(_, rival)| *rival != volume);
-    if rivals.is_empty() {
+    let mut others = context.surveyor.state.borrow().list_pending_replicas(get_name_range(name));
+    others.retain(|(_, other)| *other != volume);
+    if others.is_empty() {
         return Ok(None);
     }
-    for (node, rival) in rivals {
-        if !context.surveyor.state.borrow().may_be_activating(rival..=rival) {
-            discard_pending_replicas(context, rival, vec![node]);
+    for (node, other) in others {
+        if !context.surveyor.state.borrow().may_be_activating(other..=other) {
+            discard_pending_replicas(context, other, vec![node]);
         }
     }
     Err(Failure::Cluster("another attempt to create this name has pending replicas".into()))
-}
-
-async fn read_former_owners(
-    context: &Context,
-    name: &str,
-) -> Result<Vec<VolumeLocation>, StoreError> {
-    let entry = context.io.get_entry(&get_rivals_key(name)).await?;
-    Ok(entry.as_ref().and_then(decode).unwrap_or_default())
 }
 
 pub(super) async fn activate_volume(
@@ -224,31 +227,14 @@ pub(super) async fn activate_volume(
     volume: VolumeId,
     members: &[Member],
 ) -> Result<Option<Intent>, Failure> {
-    if let Some(rival) = find_rival_volume(context, &spec.name, volume).await?
-        && rival.volume != volume
+    if let Some(other) = find_other_volume(context, &spec.name, volume).await?
+        && other.volume != volume
     {
-        // An earlier attempt may have activated `volume`, so a former owner must not regain the name.
-        if members.iter().all(|it| context.surveyor.state.borrow().is_unreachable(it.node))
-            && read_former_owners(context, &spec.name)
-                .await?
-                .iter()
-                .any(|it| it.volume == rival.volume)
-        {
-            return Err(Failure::Cluster(format!("no host of volume {volume} answers")));
-        }
-        remove_intent(context, intent, get_outcome(intent, &spec.name, &rival)).await?;
+        remove_intent(context, intent, get_outcome(intent, &spec.name, &other)).await?;
         let nodes = members.iter().map(|member| member.node).collect();
         discard_pending_replicas(context, volume, nodes);
         return Ok(None);
     }
-    let is_recovered = (context.surveyor.state.borrow().volumes.find_volumes(&spec.name))
-        .any(|record| record.recovered_from == Some(volume));
-    if is_recovered {
-        return remove_intent(context, intent, Err(build_exists_error(&spec.name))).await;
-    }
-    // The first record must list these: the store may fail before the reconciler's next pass.
-    let mut rivals = read_former_owners(context, &spec.name).await?;
-    rivals.retain(|rival| rival.volume != volume);
     let config = VolumeConfig::new(volume, spec.name.clone(), spec.size_bytes, members.to_vec());
     let activate = |member: &Member| {
         context.io.call_host(member.node, HostCall::ActivateVolume(Box::new(config.clone())))
@@ -258,11 +244,11 @@ pub(super) async fn activate_volume(
         results.iter().filter(|result| **result == Err(CallError::NotFound)).count();
     let location = VolumeLocation::from(&config);
     let record = match context.io.call_volume(&location, VolumeCall::GetStatus).await {
-        Ok(status) => VolumeRecord { rivals, ..VolumeRecord::from(&*status.config) },
+        Ok(status) => VolumeRecord::from(&*status.config),
         Err(CallError::Deleted) => {
             return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
         }
-        Err(_) if has_tombstone(context, volume).await? => {
+        Err(_) if is_deleted_or_abandoned(context, &spec.name, volume).await? => {
             return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
         }
         // The replicas expired or were wiped before they started, or the volume has moved on.

@@ -4,7 +4,11 @@
 //! brings back is dropped if the flag is clear, and a lost one is recorded again if it is set.
 //! A host that is down cannot store the flag, so the drain sets it in the host's record instead.
 
-use std::{collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use futures::{
     StreamExt,
@@ -196,19 +200,26 @@ fn build_host_update(host: &HostInfo) -> Transaction {
     Transaction { guards: Vec::new(), writes }
 }
 
-/// Returns the volumes that the catalog lists on `node`, and those that serve without owning a name.
+/// Returns the volumes that the catalog lists on `node`, and those that serve without being listed.
 async fn list_cached_locations(
     context: &Context,
     node: NodeId,
 ) -> Result<BTreeMap<VolumeId, VolumeLocation>, Failure> {
     let catalog = context.io.get_local_catalog().await?;
-    let is_held = |location: &&VolumeLocation| location.nodes.contains(&node);
-    let released = context.surveyor.state.borrow().volumes.list_released(|_| true);
-    let unnamed = catalog.rivals.values().flatten().chain(&released).filter(is_held);
+    let listed = BTreeSet::from_iter(catalog.volumes.values().map(|it| it.volume));
+    let mut locations = BTreeMap::from_iter(
+        catalog
+            .volumes
+            .values()
+            .filter(|it| it.nodes.contains(&node))
+            .map(|it| (it.volume, it.clone())),
+    );
+    let reported = context.surveyor.state.borrow().volumes.list_locations(node);
+    let unlisted = reported.into_iter().filter(|it| !listed.contains(&it.volume));
     let serving =
-        join_all(unnamed.map(async |it| context.io.is_serving(it).await.then_some(it))).await;
-    let locations = catalog.volumes.values().filter(is_held).chain(serving.into_iter().flatten());
-    Ok(locations.map(|location| (location.volume, location.clone())).collect())
+        join_all(unlisted.map(async |it| context.io.is_serving(&it).await.then_some(it))).await;
+    locations.extend(serving.into_iter().flatten().map(|it| (it.volume, it)));
+    Ok(locations)
 }
 
 /// Returns the volumes that have a member on the host.

@@ -3,6 +3,7 @@
 //! Its parts are `async` functions on a private single-threaded executor. They can wait only for
 //! what [`io::Io`] offers, so their behaviour depends on nothing but the inputs and the seed.
 
+mod abandonment;
 mod client;
 mod commit;
 mod context;
@@ -14,6 +15,7 @@ mod intent;
 mod intent_driver;
 mod io;
 mod leftovers;
+mod migration;
 mod names;
 mod polling;
 mod probe;

@@ -66,8 +66,11 @@ async fn read_names(
         match record {
             // A create returns once the volume is writable, which can be before its record is.
             _ if !is_current || intent.is_some() => StoredName::Unknown,
-            Some(entry) => decode::<VolumeRecord>(entry)
-                .map_or(StoredName::Unknown, |record| StoredName::Present(record.get_location())),
+            Some(entry) => match decode::<VolumeRecord>(entry) {
+                Some(record) if record.is_abandoned => StoredName::Absent,
+                Some(record) => StoredName::Present(record.get_location()),
+                None => StoredName::Unknown,
+            },
             None => StoredName::Absent,
         }
     };

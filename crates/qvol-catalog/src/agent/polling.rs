@@ -2,13 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use super::{
-    context::Context,
-    deletion::{remove_deleted_successors, restore_former_owners},
-    reconciler::Election,
-    reporter::Reporter,
-    sync::MIN_POLL_INTERVAL,
-};
+use super::{context::Context, reconciler::Election, reporter::Reporter, sync::MIN_POLL_INTERVAL};
 
 pub(super) async fn run_polling(context: &Rc<Context>) {
     let io = &context.io;
@@ -17,25 +11,11 @@ pub(super) async fn run_polling(context: &Rc<Context>) {
     let _ = context.syncer.read_local_catalog().await;
     let spread = context.syncer.state.borrow().get_poll_interval() - MIN_POLL_INTERVAL;
     io.sleep(io.generate_jitter(spread)).await;
-    let mut restored_history = None;
     loop {
         let is_available = context.syncer.poll_store(true).await.is_ok();
         election.advance(context, is_available).await;
         if is_available && let Err(error) = reporter.report_if_due(context).await {
             tracing::debug!(%error, "the host's report failed and will be retried");
-        }
-        // The reconciler may have missed a former owner. It restores the others before the repair ends.
-        let history = Some(context.syncer.state.borrow().history);
-        let is_repaired = context.syncer.state.borrow().is_repaired;
-        if is_available
-            && is_repaired
-            && history != restored_history
-            && restore_former_owners(context).await.is_ok()
-        {
-            restored_history = history;
-        }
-        if is_available && let Err(error) = remove_deleted_successors(context).await {
-            tracing::debug!(%error, "reading the successors' tombstones failed and will be retried");
         }
         if !context.syncer.state.borrow().is_leader() {
             context.surveyor.state.borrow_mut().release_if_idle(io.get_time());

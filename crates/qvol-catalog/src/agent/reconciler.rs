@@ -9,17 +9,22 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{OptionFuture, join},
+    stream::FuturesUnordered,
+};
 use qvol_core::{HostCall, REPLICA_COUNT};
 
 use super::{
+    abandonment::restore_abandonments,
     context::Context,
-    deletion::{migrate_tombstones, restore_former_owners},
     drain::restore_drain_intents,
     follow::follow_replicas,
     intent::list_intents,
     intent_driver::adopt_intents,
     io::{CALL_TIMEOUT, Failure},
+    migration::migrate_store,
     reporter::MAX_REPORTED_VOLUME_COUNT,
 };
 use crate::{Entry, Guard, Revision, StoreRequest, Transaction, records::*};
@@ -90,7 +95,6 @@ struct Reconciler {
     /// The head revision, survey version, names being created and `is_repaired` at the last complete comparison.
     followed: Option<(Revision, u64, BTreeSet<String>, bool)>,
     has_truncated_report: bool,
-    has_migrated_tombstones: bool,
     next_reachability_check_time: Duration,
     /// When to compact, and to which revision.
     next_compaction: Option<(Duration, Revision)>,
@@ -133,17 +137,16 @@ impl Reconciler {
     async fn run_pass(&mut self, context: &Rc<Context>, history: u64) -> Result<(), Failure> {
         // First, so that nothing else keeps the history from being compacted.
         self.compact_history(context).await;
-        let intents = list_intents(context).await?;
+        let is_repaired = context.syncer.state.borrow().is_repaired;
+        let migration = (!is_repaired && self.followed.is_none()).then(|| migrate_store(context));
+        let (intents, migration) = join(list_intents(context), OptionFuture::from(migration)).await;
+        let intents = intents?;
+        migration.transpose()?;
         adopt_intents(context, &intents);
         if self.followed.is_none() {
-            restore_former_owners(context).await?;
+            restore_abandonments(context).await?;
         }
         self.merge_status_records(context).await?;
-        let is_repaired = context.syncer.state.borrow().is_repaired;
-        if is_repaired && !self.has_migrated_tombstones {
-            migrate_tombstones(context).await?;
-            self.has_migrated_tombstones = true;
-        }
         // The status records may be as old as a backup, so a new reconciler asks the hosts.
         if !is_repaired || self.followed.is_none() {
             context.surveyor.survey_hosts(Duration::ZERO).await?;

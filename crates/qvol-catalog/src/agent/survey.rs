@@ -111,12 +111,12 @@ impl Survey {
         pending.collect()
     }
 
-    /// Keeps the names in `cached` whose hosts are all missing, so that no new volume gets them.
+    /// Keeps the names in `cached` that have a missing host, so that no new volume gets them.
     /// Such a record has a size of 0 until a replica reports.
     pub fn keep_unanswered_names(&mut self, cached: &BTreeMap<String, VolumeLocation>) {
         let has_answered = |node| self.hosts.get(node).is_some_and(|host| host.has_answered);
         for (name, location) in cached {
-            if !location.nodes.iter().any(has_answered) {
+            if location.nodes.is_empty() || !location.nodes.iter().all(has_answered) {
                 self.volumes.insert_if_absent(name, VolumeRecord::from_location(location.clone()));
             }
         }

@@ -112,22 +112,26 @@ fn apply_entry<'a>(catalog: &mut CatalogCopy, entry: &'a Entry) -> Option<&'a st
         Arc::make_mut(&mut catalog.hosts).insert(host.get_id(), host);
         return None;
     }
-    if let Some(volume) = entry.key.strip_prefix(ABANDONED_PREFIX) {
-        Arc::make_mut(&mut catalog.abandoned_volumes).insert(volume.parse().ok()?, decode(entry)?);
-        return None;
-    }
     let name = entry.key.strip_prefix(VOLUME_PREFIX)?;
-    let (record, rivals) = (decode::<VolumeRecord>(entry), Arc::make_mut(&mut catalog.rivals));
-    match record.as_ref().filter(|record| !record.rivals.is_empty()) {
-        Some(record) => rivals.insert(name.into(), record.rivals.clone()),
-        None => rivals.remove(name),
-    };
-    let volumes = Arc::make_mut(&mut catalog.volumes);
-    match record {
-        Some(record) => volumes.insert(name.into(), record.get_location()),
-        None => volumes.remove(name),
-    };
+    remove_name(catalog, name);
+    if let Some(record) = decode::<VolumeRecord>(entry) {
+        if record.is_abandoned {
+            Arc::make_mut(&mut catalog.abandoned_volumes).insert(record.volume, name.into());
+        } else {
+            Arc::make_mut(&mut catalog.volumes).insert(name.into(), record.get_location());
+        }
+        if !record.duplicates.is_empty() {
+            Arc::make_mut(&mut catalog.duplicates).insert(name.into(), record.duplicates);
+        }
+    }
     Some(name)
+}
+
+fn remove_name(catalog: &mut CatalogCopy, name: &str) {
+    Arc::make_mut(&mut catalog.duplicates).remove(name);
+    if Arc::make_mut(&mut catalog.volumes).remove(name).is_none() {
+        Arc::make_mut(&mut catalog.abandoned_volumes).retain(|_, other| other != name);
+    }
 }
 
 pub(super) struct Syncer {
@@ -251,8 +255,10 @@ impl Syncer {
                     history =
                         (io.get_time().as_millis() as u64).max(history.max(state.history) + 1);
                     writes.extend(build_head_writes(io.generate_id()));
-                    writes.push((LEADER_KEY.into(), Some(state.host_name.clone())));
                 }
+                // A repair migrates the keys of an older format.
+                writes.push((REPAIRED_KEY.into(), None));
+                writes.push((LEADER_KEY.into(), Some(state.host_name.clone())));
                 let identity = Identity { format_version: FORMAT_VERSION, history };
                 writes.push((IDENTITY_KEY.into(), Some(encode(&identity))));
                 Transaction {
@@ -260,7 +266,7 @@ impl Syncer {
                     writes,
                 }
             };
-            let is_upgrade = transaction.writes.iter().all(|(key, _)| key == IDENTITY_KEY);
+            let is_upgrade = transaction.writes.iter().all(|(key, _)| key != HEAD_KEY);
             match io.execute(StoreRequest::Commit(transaction)).await {
                 Ok(_) if is_upgrade => {
                     tracing::info!("raised the catalog's format version to {FORMAT_VERSION}")
@@ -311,7 +317,7 @@ impl Syncer {
                 }
                 for name in state.retained_names.iter().filter(|_| now >= state.retention_deadline)
                 {
-                    Arc::make_mut(&mut catalog.volumes).remove(name);
+                    remove_name(&mut catalog, name);
                 }
                 (catalog, Cursor { head, revision, ..cursor })
             }
@@ -323,10 +329,7 @@ impl Syncer {
             }
         };
         let applied_catalog = CatalogCopy { hosts: Arc::default(), ..catalog.clone() };
-        if !catalog.hosts.is_empty()
-            || !Arc::ptr_eq(&catalog.volumes, &cached.volumes)
-            || catalog.abandoned_volumes.keys().any(|it| !cached.abandoned_volumes.contains_key(it))
-        {
+        if !catalog.hosts.is_empty() || !Arc::ptr_eq(&catalog.volumes, &cached.volumes) {
             io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
         }
         let mut state = self.state.borrow_mut();
@@ -372,20 +375,31 @@ impl Syncer {
             apply_entry(&mut catalog, &entry);
         };
         self.io.list_entries(CATALOG_PREFIX, PAGE_SIZE, visit).await?;
-        let missing =
-            cached.volumes.iter().filter(|(name, _)| !catalog.volumes.contains_key(*name));
+        let reserved_names = BTreeSet::from_iter(catalog.abandoned_volumes.values().cloned());
+        let listed = cached.volumes.iter().map(|(name, location)| (&location.volume, name));
+        let missing = listed.chain(cached.abandoned_volumes.iter()).filter(|(_, name)| {
+            !catalog.volumes.contains_key(*name) && !reserved_names.contains(*name)
+        });
         let mut missing: BTreeMap<_, _> =
-            missing.map(|cached| (get_tombstone_key(cached.1.volume), cached)).collect();
+            missing.map(|it| (get_tombstone_key(*it.0), it)).collect();
         if !missing.is_empty() {
             let keys = missing.keys().take(MAX_OPERATION_COUNT).cloned().collect();
             for tombstone in self.io.execute(StoreRequest::Get(keys)).await?.entries {
                 missing.remove(&tombstone.key);
             }
         }
-        let retained = missing.values().map(|&(name, location)| (name.clone(), location.clone()));
-        Arc::make_mut(&mut catalog.volumes).extend(retained);
+        for &(volume, name) in missing.values() {
+            match cached.volumes.get(name) {
+                Some(it) => {
+                    _ = Arc::make_mut(&mut catalog.volumes).insert(name.clone(), it.clone())
+                }
+                None => {
+                    _ = Arc::make_mut(&mut catalog.abandoned_volumes).insert(*volume, name.clone())
+                }
+            }
+        }
         let mut state = self.state.borrow_mut();
-        state.retained_names = missing.values().map(|&(name, _)| name.clone()).collect();
+        state.retained_names = missing.values().map(|&(_, name)| name.clone()).collect();
         state.retention_deadline = self.io.get_time() + RETENTION;
         Ok(catalog)
     }

@@ -28,9 +28,14 @@ pub(super) async fn resize_volume(
             report_outcome(context, intent, Ok(None));
             return Ok(result.map(|()| None)?);
         }
-        Err(CallError::Deleted) => build_not_found_error(name),
+        Err(CallError::Deleted) => {
+            context.surveyor.state.borrow_mut().volumes.mark_deleted(location.volume);
+            build_not_found_error(name)
+        }
         Err(CallError::Refused(cause)) => IntentError::Refused(cause),
-        Err(_) if has_tombstone(context, location.volume).await? => build_not_found_error(name),
+        Err(_) if is_deleted_or_abandoned(context, name, location.volume).await? => {
+            build_not_found_error(name)
+        }
         Err(error) => return Err(build_call_failure(&error)),
     };
     remove_intent(context, intent, Err(error)).await
@@ -49,15 +54,21 @@ pub(super) async fn finish_intent(
         && stored.volume == record.volume
         && stored.version < record.version
     {
-        let record = VolumeRecord { rivals: stored.rivals, ..record.clone() };
-        transaction.writes.push((entry.key.clone(), Some(encode(&record))));
+        transaction.writes.push((entry.key.clone(), Some(encode(&stored.merge_config(record)))));
         transaction.guards.push(Guard::Equals(entry.key, entry.value));
     }
     replace_intent(context, intent, None, transaction).await
 }
 
-pub(super) async fn has_tombstone(context: &Context, volume: VolumeId) -> Result<bool, StoreError> {
-    Ok(context.io.get_entry(&get_tombstone_key(volume)).await?.is_some())
+pub(super) async fn is_deleted_or_abandoned(
+    context: &Context,
+    name: &str,
+    volume: VolumeId,
+) -> Result<bool, StoreError> {
+    let (_, [tombstone, entry]) =
+        context.io.get_entries([&get_tombstone_key(volume), &get_volume_key(name)]).await?;
+    let record = entry.as_ref().and_then(decode::<VolumeRecord>);
+    Ok(tombstone.is_some() || record.is_some_and(|it| it.volume == volume && it.is_abandoned))
 }
 
 pub(super) fn build_call_failure(error: &CallError) -> Failure {

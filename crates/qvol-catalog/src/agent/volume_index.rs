@@ -7,7 +7,7 @@ use std::{
 
 use qvol_core::{NodeId, VolumeId, VolumeLocation};
 
-use crate::records::{HostReport, Tombstone, VolumeRecord};
+use crate::records::{HostReport, VolumeRecord};
 
 /// The highest version seen of each volume, and the volumes known to be deleted.
 #[derive(Default)]
@@ -15,10 +15,6 @@ pub(super) struct VolumeIndex {
     /// A name has several volumes until the deletion of the older ones is reported.
     by_name: BTreeMap<String, Vec<VolumeRecord>>,
     deleted: BTreeSet<VolumeId>,
-    /// Those of `deleted` that are known only from a tombstone in the store, which may keep the data.
-    released: BTreeSet<VolumeId>,
-    /// A copy of [`crate::records::RIVALS_PREFIX`].
-    pub inherited_rivals: BTreeMap<String, Vec<VolumeLocation>>,
     /// Counts the changes.
     pub version: u64,
 }
@@ -39,24 +35,7 @@ impl VolumeIndex {
 
     /// Records that a majority of the volume committed its deletion.
     pub fn mark_deleted(&mut self, volume: VolumeId) {
-        self.released.remove(&volume);
         self.version += u64::from(self.deleted.insert(volume));
-    }
-
-    /// Records that the volume has lost its name. Its replicas may remain.
-    pub fn mark_released(&mut self, volume: VolumeId) {
-        if self.deleted.insert(volume) {
-            self.released.insert(volume);
-            self.version += 1;
-        }
-    }
-
-    /// Returns the tombstone for a volume that [`Self::is_deleted`].
-    pub fn build_tombstone(&self, volume: VolumeId, name: &str) -> Tombstone {
-        match self.released.contains(&volume) {
-            true => Tombstone::Abandoned { name: name.into() },
-            false => Tombstone::Deleted(name.into()),
-        }
     }
 
     pub fn is_deleted(&self, volume: VolumeId) -> bool {
@@ -67,8 +46,8 @@ impl VolumeIndex {
         self.deleted.range(range).next().is_some()
     }
 
-    /// Returns the volumes called `name` that are not known to be deleted. Those that a recovery has
-    /// superseded come last.
+    /// Returns the volumes called `name` that are not known to be deleted. Before 0.3.0 a recovery
+    /// kept the name, and its source comes last.
     pub fn find_volumes(&self, name: &str) -> impl Iterator<Item = &VolumeRecord> {
         let records = self.by_name.get(name).into_iter().flatten();
         let mut records = Vec::from_iter(records.filter(|record| !self.is_deleted(record.volume)));
@@ -77,16 +56,11 @@ impl VolumeIndex {
         records.into_iter()
     }
 
-    /// Returns the reported volumes that have only lost their name, and whose name matches.
-    pub fn list_released(&self, predicate: impl Fn(&str) -> bool) -> Vec<VolumeLocation> {
-        if self.released.is_empty() {
-            return Vec::new();
-        }
-        let records =
-            self.by_name.iter().flat_map(|(name, all)| all.iter().map(move |it| (name, it)));
-        let released =
-            records.filter(|(name, it)| self.released.contains(&it.volume) && predicate(name));
-        released.map(|(_, record)| record.get_location()).collect()
+    /// Returns the reported volumes that have a voter on `node`, and are not known to be deleted.
+    pub fn list_locations(&self, node: NodeId) -> Vec<VolumeLocation> {
+        let records = self.by_name.values().flatten();
+        let held = records.filter(|it| it.nodes.contains(&node) && !self.is_deleted(it.volume));
+        held.map(VolumeRecord::get_location).collect()
     }
 
     pub fn list_nodes(&self, volume: VolumeId) -> Vec<NodeId> {
@@ -107,9 +81,7 @@ impl VolumeIndex {
 
     pub fn prune_deleted(&mut self) {
         self.by_name.retain(|_, records| {
-            records.retain(|it| {
-                !self.deleted.contains(&it.volume) || self.released.contains(&it.volume)
-            });
+            records.retain(|it| !self.deleted.contains(&it.volume));
             !records.is_empty()
         });
     }

@@ -7,6 +7,8 @@ use qvol_core::{
 
 use crate::{CONVERGENCE_TIME, cluster::*, from_secs};
 
+const RECOVERED_NAME: &str = "disk.r-0000000000000007";
+
 fn start_cluster() -> (Cluster, VolumeLocation) {
     let mut cluster = Cluster::new(7);
     let location = cluster.create_volume(0, "disk", &[4, 5, 6]).unwrap();
@@ -62,14 +64,13 @@ fn delete_that_the_first_release_recorded_destroys_no_write() {
 }
 
 #[test]
-fn abandoned_volume_frees_its_name_and_keeps_a_replica_that_returns() {
+fn abandoned_volume_keeps_a_replica_that_returns() {
     let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
     cluster.kill_hosts(4..7);
-    cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
-    let successor = cluster.create_volume(2, "disk", &[]).unwrap();
+    cluster.abandon_volume(0, volume);
     cluster.start_host(6);
     cluster.run_for(2 * CONVERGENCE_TIME);
-    assert_eq!(cluster.list_volumes()["disk"].volume, successor.volume);
+    assert!(cluster.list_volumes()["disk"].is_abandoned);
     assert_eq!(count_replicas(&mut cluster, volume), 1);
 }
 
@@ -79,12 +80,13 @@ fn repair_of_a_wiped_store_does_not_give_a_name_to_a_leftover() {
     for (old_hosts, new_hosts) in [([0, 1, 2], [4, 5, 6]), ([4, 5, 6], [0, 1, 2])] {
         let mut cluster = Cluster::new(7);
         let volume = cluster.create_volume(3, "disk", &old_hosts).unwrap().volume;
-        cluster.kill_hosts(old_hosts);
-        cluster.run_operation(3, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
+        cluster.kill_host(old_hosts[0]);
+        cluster.run_for(from_secs(5));
+        cluster.delete_volume(3, "disk", false).unwrap();
         let successor = cluster.create_volume(3, "disk", &new_hosts).unwrap();
+        assert_ne!(successor.volume, volume);
         old_hosts[1..].iter().for_each(|index| cluster.wipe_host(*index));
         cluster.start_hosts(old_hosts);
-        cluster.run_for(CONVERGENCE_TIME);
         cluster.store = MemoryStore::default();
         cluster.run_for(2 * CONVERGENCE_TIME);
         assert_eq!(cluster.list_volumes()["disk"].volume, successor.volume);
@@ -95,7 +97,7 @@ fn repair_of_a_wiped_store_does_not_give_a_name_to_a_leftover() {
     }
 }
 
-/// Abandons a volume, brings one of its copies back, and restores its keys in the store.
+/// Abandons a volume, brings one of its copies back, and restores its record in the store.
 fn undo_abandonment_in_store() -> (Cluster, VolumeId) {
     let (mut cluster, VolumeLocation { volume, .. }) = start_cluster();
     cluster.kill_hosts(4..7);
@@ -104,11 +106,8 @@ fn undo_abandonment_in_store() -> (Cluster, VolumeId) {
     cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
     cluster.start_host(6);
     cluster.run_for(CONVERGENCE_TIME);
-    // No node can notice a restore of only these keys.
-    cluster.write_store(vec![
-        (format!("{VOLUME_PREFIX}disk"), Some(record)),
-        (format!("{DELETED_PREFIX}{volume}"), None),
-    ]);
+    // No node can notice a restore of only this key.
+    cluster.write_store(vec![(format!("{VOLUME_PREFIX}disk"), Some(record))]);
     (cluster, volume)
 }
 
@@ -142,7 +141,7 @@ fn store_keeps_the_copy_that_a_recovery_did_not_choose() {
     cluster.recover_volume(6, VolumeId(7));
     cluster.start_host(5);
     cluster.run_for(2 * CONVERGENCE_TIME);
-    assert_eq!(cluster.list_volumes()["disk"].volume, VolumeId(7));
+    assert_eq!(cluster.list_volumes()[RECOVERED_NAME].volume, VolumeId(7));
     assert_eq!(count_replicas(&mut cluster, volume), 1);
 }
 
@@ -187,11 +186,13 @@ fn abandonment_ends_a_create_that_has_lost_its_majority() {
         panic!("the create has no placement");
     };
     cluster.run_operation(0, Operation::AbandonVolume { name: "disk".into(), volume }).unwrap();
-    assert_ne!(cluster.create_volume(1, "disk", &[]).unwrap().volume, volume);
+    assert_eq!(cluster.list_intents(), []);
+    assert_eq!(cluster.list_volumes()["disk"].nodes.len(), 3);
+    cluster.assert_name_is_taken(1);
 }
 
 #[test]
-fn recovery_ends_a_create_that_has_lost_its_majority() {
+fn create_that_has_lost_its_majority_can_be_recovered() {
     let mut cluster = Cluster::new(5);
     cluster.start_create(0, "disk", &[2, 3, 4]);
     cluster.wait_until_placed();
@@ -199,8 +200,8 @@ fn recovery_ends_a_create_that_has_lost_its_majority() {
     cluster.run_for(from_secs(40));
     cluster.recover_volume(2, VolumeId(7));
     cluster.run_for(CONVERGENCE_TIME);
-    assert_eq!(cluster.list_intents(), []);
-    assert_eq!(cluster.list_volumes()["disk"].volume, VolumeId(7));
+    assert_eq!(cluster.list_volumes()[RECOVERED_NAME].volume, VolumeId(7));
+    cluster.assert_name_is_taken(0);
 }
 
 #[test]
@@ -213,7 +214,7 @@ fn recovered_volume_commits_no_write_while_it_has_one_voter() {
     cluster.run_for(from_secs(30));
     let get_commit_index = |it: &mut Cluster| it.get_host_status(0).replicas[0].commit_index;
     let recovery_index = get_commit_index(&mut cluster);
-    cluster.attach_volume(0, "disk");
+    cluster.attach_volume(0, RECOVERED_NAME);
     cluster.write_block(0);
     cluster.run_for(from_secs(10));
     assert_eq!(get_commit_index(&mut cluster), recovery_index);

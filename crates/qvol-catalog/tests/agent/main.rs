@@ -5,7 +5,7 @@ mod deletion;
 mod drains;
 mod intents;
 mod lookups;
-mod name_reuse;
+mod names;
 mod operations;
 mod random;
 mod repair;

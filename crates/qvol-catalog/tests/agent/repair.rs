@@ -337,16 +337,17 @@ fn catalog_follows_a_recovery() {
     });
     cluster.run_call(0, Call::Host(get_node_id(2), call)).unwrap();
     cluster.run_for(CONVERGENCE_TIME);
-    let record = &cluster.list_volumes()["disk"];
+    let (volumes, name) = (cluster.list_volumes(), "disk.r-0000000000000007");
+    let record = &volumes[name];
     assert_eq!((record.volume, record.recovered_from), (VolumeId(7), Some(old.volume)));
-    assert_eq!(Vec::from_iter(record.rivals.iter().map(|rival| rival.volume)), [old.volume]);
+    assert_eq!(record.nodes.len(), 3);
+    assert_eq!(volumes["disk"].volume, old.volume);
     assert_eq!(cluster.store.list_values(DELETED_PREFIX).count(), 0);
-    cluster.assert_converged();
 
-    // The reports of the lost hosts remain, and must not give the name to the old volume.
-    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.delete_volume(0, name, false).unwrap();
     cluster.run_for(CONVERGENCE_TIME);
-    cluster.create_volume(0, "disk", &[]).unwrap();
+    assert_eq!(Vec::from_iter(cluster.list_volumes().into_keys()), ["disk"]);
+    cluster.assert_name_is_taken(0);
 }
 
 #[test]
@@ -355,7 +356,7 @@ fn store_of_a_later_format_is_left_alone() {
     let identity = Identity { format_version: FORMAT_VERSION + 1, history: 1 };
     cluster.write_store(vec![(IDENTITY_KEY.into(), serde_json::to_string(&identity).ok())]);
     let error = cluster.create_volume(0, "disk", &[]).unwrap_err();
-    assert!(error.to_string().contains("format version 3"), "{error}");
+    assert!(error.to_string().contains("format version 4"), "{error}");
     assert_eq!(cluster.store.list_values("").count(), 1);
     assert_eq!(cluster.get_health(1).state, StoreState::Unavailable);
 }

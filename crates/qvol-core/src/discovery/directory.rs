@@ -1,19 +1,11 @@
 //! Maintains the node's copy of the catalog, from the store and from peers.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Bound,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
-use crate::{CatalogCopy, HostInfo, NodeId, VolumeConfig, VolumeId, VolumeLocation};
+use crate::{CatalogCopy, HostInfo, NodeId};
 
 /// Every node fetches each new version of a host's record, and a drain request can be repeated.
 const MIN_RENEWAL_SECONDS: u64 = 5;
-/// Further successors are dropped.
-const MAX_SUCCESSOR_COUNT: usize = 1 << 16;
-/// Further orphaned rivals are dropped.
-const MAX_ORPHANED_RIVAL_COUNT: usize = 1 << 16;
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Directory {
@@ -67,8 +59,8 @@ impl Directory {
     }
 
     pub fn compute_volume_digest(&self) -> u64 {
-        let rivals = self.catalog.rivals.values().flatten();
-        self.catalog.volumes.values().chain(rivals).fold(0, |digest, location| {
+        let duplicates = self.catalog.duplicates.values().flatten();
+        self.catalog.volumes.values().chain(duplicates).fold(0, |digest, location| {
             digest
                 ^ location
                     .nodes
@@ -163,101 +155,11 @@ impl Directory {
         }
     }
 
-    /// Replaces the volumes and rivals with those of `catalog`, and adds its abandoned volumes.
+    /// Replaces everything but the hosts.
     pub fn set_volumes(&mut self, catalog: CatalogCopy) {
-        let CatalogCopy { volumes, rivals, abandoned_volumes, .. } = catalog;
-        let own = &mut self.catalog;
-        self.has_changed |= volumes != own.volumes || rivals != own.rivals;
-        for (name, old_rivals) in own.rivals.iter() {
-            // A record that keeps its volume drops a rival only after that rival's deletion.
-            if volumes.get(name).is_none_or(|listed| !own.is_listed(name, listed.volume)) {
-                let orphans = Arc::make_mut(&mut own.orphaned_rivals);
-                let free_count = MAX_ORPHANED_RIVAL_COUNT.saturating_sub(orphans.len());
-                orphans
-                    .extend(old_rivals.iter().take(free_count).map(|it| (it.volume, name.clone())));
-            }
-        }
-        (own.volumes, own.rivals) = (volumes, rivals);
-        for (volume, name) in abandoned_volumes.iter() {
-            if !own.abandoned_volumes.contains_key(volume) {
-                Arc::make_mut(&mut own.abandoned_volumes).insert(*volume, name.clone());
-                self.has_changed = true;
-            }
-        }
-        if !own.successors.is_empty() {
-            let former = BTreeSet::from_iter(own.list_former_owners().map(|(volume, _)| volume));
-            let replaced = own
-                .list_former_owners()
-                .filter(|(volume, name)| own.find_listed_successor(name, *volume).is_some());
-            let replaced = BTreeSet::from_iter(replaced.map(|(volume, _)| volume));
-            self.remove_successors(|old, new| replaced.contains(&old) || former.contains(&new));
-        }
-    }
-
-    /// As [`Self::set_volumes`]. Only the store returns a name to a former owner, because a peer's
-    /// listing may predate the loss of that name.
-    pub fn set_stored_volumes(&mut self, catalog: CatalogCopy) {
-        let regained = self
-            .catalog
-            .list_former_owners()
-            .filter(|(volume, name)| catalog.is_listed(name, *volume));
-        let regained = BTreeSet::from_iter(regained.map(|(volume, _)| volume));
-        self.remove_successors(|old, _| regained.contains(&old));
-        self.set_volumes(catalog);
-        let own = &mut self.catalog;
-        for volume in own.rivals.values().flatten().map(|rival| &rival.volume).chain(&regained) {
-            if own.orphaned_rivals.contains_key(volume) {
-                Arc::make_mut(&mut own.orphaned_rivals).remove(volume);
-                self.has_changed = true;
-            }
-        }
-    }
-
-    /// Records the serving volume of `config` as the successor of its name's former owners, if that
-    /// name is not listed, or of the listed volume that it was recovered from, in one or more steps. A
-    /// store outage can delay the first record of a volume that is in use.
-    pub fn record_serving_volume(&mut self, config: &VolumeConfig) {
-        if let Some(source) = config.recovered_from
-            && let Some(&VolumeLocation { volume, .. }) = self.catalog.volumes.get(&config.name)
-            && (volume == source
-                || self
-                    .catalog
-                    .successors
-                    .get(&volume)
-                    .is_some_and(|it| [source, config.volume].contains(&it.volume)))
-        {
-            self.record_successor(&config.name, volume, &config.into());
-        } else if !self.catalog.volumes.contains_key(&config.name) {
-            let former =
-                self.catalog.list_former_owners().filter(|(_, name)| **name == config.name);
-            for volume in Vec::from_iter(former.map(|(volume, _)| volume)) {
-                self.record_successor(&config.name, volume, &config.into());
-            }
-        }
-    }
-
-    /// Records that `successor` has taken `name` from `volume`, unless the store has shown another
-    /// successor, or that `successor` has lost the name too.
-    pub fn record_successor(&mut self, name: &str, volume: VolumeId, successor: &VolumeLocation) {
-        let catalog = &mut self.catalog;
-        if catalog.find_listed_successor(name, volume).is_none()
-            && !catalog.has_lost_name(name, successor.volume)
-            && volume != successor.volume
-            && catalog.successors.get(&volume) != Some(successor)
-            && catalog.successors.len() < MAX_SUCCESSOR_COUNT
-        {
-            Arc::make_mut(&mut catalog.successors).insert(volume, successor.clone());
-            self.has_changed = true;
-        }
-    }
-
-    /// Removes the entries for whose older volume and successor `predicate` holds.
-    pub fn remove_successors(&mut self, predicate: impl Fn(VolumeId, VolumeId) -> bool) {
-        let successors = &mut self.catalog.successors;
-        if successors.iter().any(|(old, new)| predicate(*old, new.volume)) {
-            Arc::make_mut(successors).retain(|old, new| !predicate(*old, new.volume));
-            self.has_changed = true;
-        }
+        let catalog = CatalogCopy { hosts: self.catalog.hosts.clone(), ..catalog };
+        self.has_changed |= catalog != self.catalog;
+        self.catalog = catalog;
     }
 
     /// Returns each host in turn, from a random start. Independent draws could miss the few that run.

@@ -62,8 +62,6 @@ pub enum SearchTarget {
     /// The volumes whose name has this [`compute_name_hash`].
     Name(u32),
     Volume(VolumeId),
-    /// The volume that has taken this one's name. Every host whose catalog shows one answers.
-    Successor(VolumeId),
     /// The hosts that saw the origin's disk in a state which it has lost.
     Witnesses(DiskRestart),
 }
@@ -90,8 +88,6 @@ pub struct SearchResult {
     pub location: VolumeLocation,
     /// The records of `location.nodes`, whose addresses the receiver may lack.
     pub hosts: Vec<HostInfo>,
-    /// The volumes that are known to have lost `name` to `location.volume`.
-    pub predecessors: Vec<VolumeId>,
 }
 
 /// Each broadcast with the number of hosts that have passed it on.
@@ -159,9 +155,7 @@ impl Searches {
     pub fn list_frontends(&self, result: &SearchResult) -> BTreeSet<NodeId> {
         let targets =
             [SearchTarget::from_name(&result.name), SearchTarget::Volume(result.location.volume)];
-        let targets =
-            result.predecessors.iter().copied().map(SearchTarget::Successor).chain(targets);
-        let requests = targets.filter_map(|target| self.requests.get(&target));
+        let requests = targets.iter().filter_map(|target| self.requests.get(target));
         requests.flat_map(|request| &request.frontends).copied().collect()
     }
 
@@ -192,7 +186,7 @@ impl Searches {
 
 /// Passes each broadcast on to this host's neighbors, once.
 #[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct Overlay {
+pub(crate) struct BroadcastGraph {
     /// Whether the last event of each host's control link was its establishment.
     is_link_up: BTreeMap<NodeId, bool>,
     /// When each host last sent a batch, or its control link came up.
@@ -211,7 +205,7 @@ pub(crate) struct Overlay {
     scheduling_delay: Duration,
 }
 
-impl Overlay {
+impl BroadcastGraph {
     pub fn set_scheduling_delay(&mut self, delay: Duration) {
         self.scheduling_delay = delay;
     }
@@ -362,15 +356,15 @@ mod tests {
 
     /// Returns the rounds of 20 s in which 600 other hosts search too. The second target is requested once.
     fn list_rounds(scheduling_delay: Duration) -> Vec<Vec<SearchTarget>> {
-        let (mut searches, mut overlay) = (Searches::default(), Overlay::default());
-        overlay.set_scheduling_delay(scheduling_delay);
+        let (mut searches, mut graph) = (Searches::default(), BroadcastGraph::default());
+        graph.set_scheduling_delay(scheduling_delay);
         for origin in (0..600).map(NodeId) {
             let broadcast = Broadcast { origin, token: 0, host: None, targets: Vec::new() };
-            overlay.enqueue_broadcast(&broadcast.into(), 0);
+            graph.enqueue_broadcast(&broadcast.into(), 0);
         }
         let rounds = (0..20_000).step_by(50).map(from_millis).filter_map(|now| {
             searches.request_target(SearchTarget::Name(u32::from(now == from_millis(100))), now);
-            searches.start_round(None, overlay.get_round_postponement(), now)
+            searches.start_round(None, graph.get_round_postponement(), now)
         });
         rounds.map(|(_, targets)| targets).collect()
     }

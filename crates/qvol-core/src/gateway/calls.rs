@@ -30,11 +30,7 @@ impl Gateway {
             Call::GetCatalog => Ok(Reply::Catalog(context.directory.get_catalog().clone())),
             Call::SetCatalog(catalog) => {
                 context.directory.merge_hosts(&catalog.hosts);
-                context.directory.set_stored_volumes(catalog);
-                Ok(Reply::Done)
-            }
-            Call::RemoveSuccessor(volume) => {
-                context.directory.remove_successors(|_, successor| successor == volume);
+                context.directory.set_volumes(catalog);
                 Ok(Reply::Done)
             }
             Call::TakeNameQueries => return self.wait_for_store_queries(token),

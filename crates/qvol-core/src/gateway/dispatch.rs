@@ -253,16 +253,10 @@ impl Gateway {
         let is_news = context.routes.learn(from, &location, context.now);
         if is_deleted {
             self.candidates.remove(&volume);
-            self.rivals.remove_volume(volume);
-            context.directory.remove_successors(|old, new| old == volume || new == volume);
             context.incidents.remove_volume(volume);
             for connection in self.frontend.handle_deletion(context, volume) {
                 self.start_connection_lookup(connection);
             }
-        } else if location.has_controller
-            && context.routes.get(volume).is_some_and(|it| !it.is_deleted)
-        {
-            context.directory.record_serving_volume(&location.config);
         }
         if is_news {
             self.frontend.mark_dirty(volume);

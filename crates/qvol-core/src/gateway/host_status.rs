@@ -116,9 +116,6 @@ pub(super) fn join_pages(
 
 fn remove_history(config: &mut Arc<VolumeConfig>) {
     let config = Arc::make_mut(config);
-    let last_epoch = config.epoch_history.0.pop().filter(|_| config.recovered_from.is_some());
-    (config.events, config.epoch_archives) = Default::default();
-    // `VolumeConfig::may_descend_from` needs it.
-    config.epoch_history.0 = Vec::from_iter(last_epoch);
+    (config.events, config.epoch_history, config.epoch_archives) = Default::default();
     config.rollbacks = Default::default();
 }

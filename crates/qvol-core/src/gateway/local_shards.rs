@@ -8,18 +8,10 @@ use std::{
 
 use crate::{
     DiskHeartbeat, Epoch, Incarnation, Location, MarkerState, NodeId, ReplicaId, ReplicaStatus,
-    SearchTarget, ShardState, ShardUpdate, Slot, VolumeConfig, VolumeId,
+    ShardState, ShardUpdate, Slot, VolumeConfig, VolumeId,
     context::Context,
-    gateway::resolution::RIVAL_TIMEOUT,
     protocol::updates::{DiskSummary, ReplicaSummary},
 };
-
-#[derive(Clone, Debug)]
-struct LocalReplica {
-    summary: ReplicaSummary,
-    /// Until then, the search that followed an outage may still find another volume of this name.
-    name_search_deadline: Option<Duration>,
-}
 
 /// A shard whose disk is open.
 #[derive(Clone, Debug)]
@@ -31,7 +23,7 @@ struct ShardView {
     updated_at: Duration,
     shard_time: Duration,
     disk: DiskSummary,
-    replicas: BTreeMap<ReplicaId, LocalReplica>,
+    replicas: BTreeMap<ReplicaId, ReplicaSummary>,
     tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>,
     checked_witnesses: BTreeSet<NodeId>,
 }
@@ -55,35 +47,18 @@ impl ShardView {
     }
 
     fn list_summaries(&self) -> impl Iterator<Item = &ReplicaSummary> {
-        self.replicas.values().map(|replica| &replica.summary)
+        self.replicas.values()
     }
 
     /// Returns whether an election has become due.
-    fn apply_summary(&mut self, context: &mut Context, mut summary: ReplicaSummary) -> bool {
-        let old = self.replicas.remove(&summary.status.replica);
-        let mut name_search_deadline = None;
-        let (mut was_election_due, mut old_outage_promise) = (false, None);
-        if let Some(old) = old {
-            name_search_deadline = old.name_search_deadline;
-            summary.status.config = summary.status.config.or(old.summary.status.config);
-            was_election_due =
-                old.summary.is_election_due && old.summary.status.volume == summary.status.volume;
-            old_outage_promise = old.summary.outage_promise;
-        } else if summary.outage_promise.is_some() {
-            // The outage preceded this start. Each handshake searches for itself.
-            (old_outage_promise, name_search_deadline) =
-                (summary.outage_promise, Some(context.now));
-        }
-        if summary.outage_promise > old_outage_promise
-            && let Some(config) = &summary.status.config
-        {
-            // The name may have gone to another volume meanwhile.
-            context.searches.request_target(SearchTarget::from_name(&config.name), context.now);
-            name_search_deadline = Some(context.now + RIVAL_TIMEOUT);
+    fn apply_summary(&mut self, mut summary: ReplicaSummary) -> bool {
+        let mut was_election_due = false;
+        if let Some(old) = self.replicas.remove(&summary.status.replica) {
+            summary.status.config = summary.status.config.or(old.status.config);
+            was_election_due = old.is_election_due && old.status.volume == summary.status.volume;
         }
         let is_newly_due = summary.is_election_due && !was_election_due;
-        self.replicas
-            .insert(summary.status.replica, LocalReplica { summary, name_search_deadline });
+        self.replicas.insert(summary.status.replica, summary);
         is_newly_due
     }
 }
@@ -146,7 +121,7 @@ impl LocalShards {
             view.replicas.remove(id);
         }
         for summary in &update.replicas {
-            self.has_new_election |= view.apply_summary(context, summary.clone());
+            self.has_new_election |= view.apply_summary(summary.clone());
         }
         view.tombstones.extend(update.tombstones.iter().map(|it| (it.volume, it.clone())));
         view.checked_witnesses.extend(&update.checked_witnesses);
@@ -234,19 +209,6 @@ impl LocalShards {
 
     pub fn get_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
         self.list_summaries().filter_map(|summary| summary.status.config.as_ref())
-    }
-
-    pub fn has_intact(&self, volume: VolumeId) -> bool {
-        self.list_summaries().any(|summary| summary.status.volume == volume && summary.is_intact)
-    }
-
-    /// Returns how much longer this host waits for its search for the name of `volume`, or `None`
-    /// if the volume has had no outage.
-    pub fn get_name_search_duration(&self, volume: VolumeId, now: Duration) -> Option<Duration> {
-        let replicas = self.list_views().flat_map(|(_, view)| view.replicas.values());
-        let replicas = replicas.filter(|replica| replica.summary.status.volume == volume);
-        let deadline = replicas.map(|replica| replica.name_search_deadline).max();
-        Some(deadline??.saturating_sub(now))
     }
 
     /// Returns what this host's replicas and tombstones say about `volume`.

@@ -10,8 +10,8 @@ use crate::{
     gateway::resolution::{QueryBudget, Resolution, ResolutionResult},
 };
 
-/// A handshake that takes longer is resolved again: its volume may have been deleted or recovered
-/// on hosts that this node cannot reach.
+/// A handshake that takes longer is resolved again: its volume may have been deleted on
+/// hosts that this node cannot reach.
 const HANDSHAKE_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -74,7 +74,9 @@ impl Lookups {
     }
 
     pub fn record_search_result(&mut self, result: &SearchResult) {
-        self.update_resolutions(&result.name, |resolution| resolution.record_search_result(result));
+        self.update_resolutions(&result.name, |resolution| {
+            resolution.add_hint(result.location.clone())
+        });
     }
 
     pub fn record_link_failure(&mut self, node: NodeId) {
@@ -204,12 +206,9 @@ impl Gateway {
     }
 
     pub(super) fn handle_name_answer(&mut self, from: NodeId, answer: NameAnswer) {
-        for (volume, successor) in &answer.successors {
-            self.context.record_successor(&answer.name, *volume, successor);
-        }
         self.lookups.update_resolutions(&answer.name, |resolution| {
             if resolution.get_token() == answer.token {
-                resolution.record_answer(from, &answer, self.context.now);
+                resolution.record_answer(from, &answer);
             }
         });
         if answer.host_count > self.context.directory.get_catalog().hosts.len() {

@@ -17,7 +17,6 @@ mod overload;
 mod path_faults;
 mod rendezvous;
 mod resolution;
-mod rivals;
 mod shard_calls;
 mod shard_updates;
 mod timers;
@@ -30,7 +29,7 @@ use std::{
 use self::{
     calls::OutgoingCall, candidate::Candidate, controller::Controller, frontend::Frontend,
     gossip::Gossip, local_shards::LocalShards, lookup::Lookups, name_queries::StoreQueries,
-    rivals::Rivals, shard_calls::ShardCalls, timers::Timers,
+    shard_calls::ShardCalls, timers::Timers,
 };
 use crate::{
     CallResult, CatalogCopy, CertificateExpiry, Channel, ClientCheck, ClientId, CloseKind,
@@ -39,7 +38,7 @@ use crate::{
     Refusal, Settings, Slot, VolumeId, VolumeSelector, Weight,
     clock::Clock,
     context::Context,
-    discovery::{directory::Directory, search::Overlay},
+    discovery::{directory::Directory, search::BroadcastGraph},
     witness::Witnesses,
 };
 
@@ -117,10 +116,9 @@ pub struct Gateway {
     candidates: BTreeMap<VolumeId, Candidate>,
     lookups: Lookups,
     store_queries: StoreQueries,
-    rivals: Rivals,
     calls: BTreeMap<u64, OutgoingCall>,
     gossip: Gossip,
-    overlay: Overlay,
+    broadcast_graph: BroadcastGraph,
     timers: Timers,
     duplicate_peers: Vec<NodeId>,
     incompatible_peers: Vec<crate::IncompatiblePeer>,
@@ -160,8 +158,7 @@ impl Gateway {
             store_queries: StoreQueries::default(),
             calls: BTreeMap::new(),
             gossip: Gossip::default(),
-            overlay: Overlay::default(),
-            rivals: Rivals::default(),
+            broadcast_graph: BroadcastGraph::default(),
             timers: Timers::default(),
             duplicate_peers: Vec::new(),
             incompatible_peers: Vec::new(),
@@ -250,7 +247,7 @@ impl Gateway {
     /// A connection to `peer` was established, by either side; a seed is introduced this way.
     pub fn handle_link_up(&mut self, peer: Endpoint, channel: Channel) {
         if channel == Channel::Control {
-            self.overlay.record_link_change(peer.node, true, self.context.now);
+            self.broadcast_graph.record_link_change(peer.node, true, self.context.now);
             self.introduce_host(peer.node);
         }
         for controller in self.controllers.values_mut() {
@@ -262,7 +259,7 @@ impl Gateway {
     pub fn handle_link_down(&mut self, peer: Endpoint, channel: Channel) {
         match (channel, peer.part) {
             (Channel::Control, _) => {
-                self.overlay.record_link_change(peer.node, false, self.context.now);
+                self.broadcast_graph.record_link_change(peer.node, false, self.context.now);
                 self.lookups.record_link_failure(peer.node);
             }
             (Channel::Data, Part::Gateway) => return self.frontend.handle_link_change(peer.node),

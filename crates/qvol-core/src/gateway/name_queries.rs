@@ -3,9 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::Gateway;
-use crate::{
-    Event, Message, NameAnswer, NameQuery, NodeId, Reply, StoredName, VolumeConfig, VolumeLocation,
-};
+use crate::{Event, Message, NameAnswer, NameQuery, NodeId, Reply, StoredName, VolumeConfig};
 
 /// Further queries are dropped, and their senders repeat them.
 const MAX_QUEUED_QUERY_COUNT: usize = 256;
@@ -32,26 +30,10 @@ impl Gateway {
         if volumes.is_empty() && !self.shards.are_all_open() {
             return;
         }
-        let catalog = self.context.directory.get_catalog();
-        let listed = catalog.volumes.get(&name).into_iter();
-        let hints = listed.chain(catalog.rivals.get(&name).into_iter().flatten());
-        // Otherwise any outdated catalog would keep an unknown name from being refused.
-        let is_rival =
-            |hint: &&VolumeLocation| !volumes.is_empty() && !volumes.contains(&hint.volume);
-        let rivals = hints.chain(self.rivals.list_locations(&name)).filter(is_rival);
-        let search_durations =
-            volumes.iter().map(|it| self.shards.get_name_search_duration(*it, self.context.now));
-        let successors = volumes
-            .iter()
-            .filter_map(|it| Some((*it, catalog.find_successor(&name, *it)?.clone())));
         let answer = NameAnswer {
-            successors: successors.collect(),
-            search_duration: search_durations.max().flatten(),
-            rivals: rivals.cloned().collect(),
             name,
             token,
             locations: volumes.iter().filter_map(|volume| self.get_location(*volume)).collect(),
-            intact_volumes: volumes.into_iter().filter(|it| self.shards.has_intact(*it)).collect(),
             host_count: self.context.directory.get_catalog().hosts.len(),
         };
         self.context.send(from, Message::NameFound(answer));

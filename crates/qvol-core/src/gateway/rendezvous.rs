@@ -30,7 +30,8 @@ impl Gateway {
     /// An empty search dials a missing link, detects a dead one, and gets no reply.
     pub(super) fn send_rendezvous_keepalives(&mut self, rounds: &RangeInclusive<u64>) {
         for node in list_rendezvous_hosts(self.get_catalog(), self.context.id) {
-            let is_connected = self.overlay.list_connected_hosts().any(|other| other == node);
+            let is_connected =
+                self.broadcast_graph.list_connected_hosts().any(|other| other == node);
             if !is_connected || is_turn_of(node, rounds, IDLE_LEASE_ROUNDS) {
                 self.context.send(node, Message::StartSearch(Vec::new()));
             }

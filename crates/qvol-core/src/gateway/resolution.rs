@@ -4,6 +4,9 @@
 //! candidate whose controller has been confirmed since the question was asked, which a leftover of
 //! a deleted volume never is. A name is refused as unknown only on the word of the store or of all
 //! hosts.
+//!
+//! Only a committed deletion frees a name, so a volume that serves is normally the only one of its
+//! name. If the store lost the name, or an earlier release reused it, the lookup refuses it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,20 +15,18 @@ use std::{
 };
 
 use crate::{
-    Message, NameAnswer, NodeId, OpenError, REPLICA_COUNT, SearchResult, SearchTarget, StoredName,
-    VolumeConfig, VolumeId, VolumeLocation, VolumeSelector,
+    Message, NameAnswer, NodeId, OpenError, REPLICA_COUNT, SearchTarget, StoredName, VolumeConfig,
+    VolumeId, VolumeLocation, VolumeSelector,
     context::Context,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
 
 /// How long the hints have to lead to a controller before the store is asked and a search starts.
 const HINT_TIMEOUT: Duration = from_millis(300);
-/// How long a host that was asked has to name a second volume, before the only known one is used.
+/// How long a host or the store has to name a second volume, before the one that serves is used.
 const PROBE_TIMEOUT: Duration = from_millis(250);
 /// A candidate's hosts are asked in each lease interval, and one answer may be lost.
 const CONFIRMATION_LIFETIME: Duration = LEASE_INTERVAL.saturating_mul(3);
-/// How long other volumes of the name have to show a majority, before a serving one is used.
-pub(crate) const RIVAL_TIMEOUT: Duration = from_millis(500);
 /// Outlasts an election, and the lease of a member that has missed its volume's deletion.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the store has to make a query to all hosts unnecessary, by the cost of that query.
@@ -49,23 +50,19 @@ pub(crate) struct QueryBudget {
 
 /// What has been asked about one name, and the answers.
 #[derive(Clone, Debug, Default, Hash)]
-struct Inquiry {
+struct NameLookup {
     /// When each host was first and last asked.
     asked: BTreeMap<NodeId, (Duration, Duration)>,
     answered: BTreeSet<NodeId>,
-    /// Hosts that may know more once a candidate serves, and the earliest time to ask them again.
-    provisional: BTreeMap<NodeId, Duration>,
     /// Hosts whose link has failed since they were asked.
     unreachable: BTreeSet<NodeId>,
-    /// The hosts that have an intact replica of each volume.
-    intact_replicas: BTreeSet<(VolumeId, NodeId)>,
     /// When the store was first and last asked.
     store_asked_at: Option<(Duration, Duration)>,
     /// The store's answer, and when it came.
     stored: Option<(StoredName, Duration)>,
 }
 
-impl Inquiry {
+impl NameLookup {
     /// Returns when the store gave an answer other than [`StoredName::Unknown`].
     fn get_store_answer_time(&self) -> Option<Duration> {
         self.stored.as_ref().filter(|(stored, _)| *stored != StoredName::Unknown).map(|(_, at)| *at)
@@ -79,22 +76,18 @@ impl Inquiry {
         }
     }
 
-    /// Forgets the provisional answers that are due, so that their hosts are asked again.
-    fn expire_provisional_answers(&mut self, now: Duration) {
-        for (node, _) in self.provisional.extract_if(.., |_, at| *at <= now) {
-            self.asked.remove(&node);
-            self.answered.remove(&node);
-        }
+    /// Whether a host that was asked may still name a second volume.
+    fn is_awaiting_host(&self, now: Duration) -> bool {
+        self.asked.iter().any(|(node, (first_at, _))| {
+            now < *first_at + PROBE_TIMEOUT
+                && !self.answered.contains(node)
+                && !self.unreachable.contains(node)
+        })
     }
 
-    /// Whether a host that has not given its final answer may still name a second volume.
-    fn is_awaiting_host(&self, now: Duration) -> bool {
-        !self.provisional.is_empty()
-            || self.asked.iter().any(|(node, (first_at, _))| {
-                now < *first_at + PROBE_TIMEOUT
-                    && !self.answered.contains(node)
-                    && !self.unreachable.contains(node)
-            })
+    fn is_awaiting_store(&self, now: Duration) -> bool {
+        self.stored.is_none()
+            && self.store_asked_at.is_some_and(|(first_at, _)| now < first_at + PROBE_TIMEOUT)
     }
 }
 
@@ -107,16 +100,9 @@ pub(crate) struct Resolution {
     hinted_at: Duration,
     /// Since when a serving volume has not been the only candidate.
     contested_at: Option<Duration>,
-    has_serving_candidate: bool,
-    /// A candidate has had an outage, in which its name may have gone to a volume that its hosts have
-    /// not heard of. The store, or else a search, has until then to show one.
-    rival_deadline: Option<Duration>,
     /// The volumes that hosts have named during this resolution.
     found: BTreeMap<VolumeId, VolumeLocation>,
-    /// Each volume with each successor that a host has reported during this resolution. The catalog
-    /// holds only one successor, which may be a deleted one.
-    reported_successors: BTreeSet<(VolumeId, VolumeId)>,
-    inquiry: Inquiry,
+    lookup: NameLookup,
     /// The most hosts that any host that answered knows.
     max_host_count: usize,
 }
@@ -132,52 +118,28 @@ impl Resolution {
     }
 
     pub fn has_sent_query(&self) -> bool {
-        !self.inquiry.asked.is_empty() || self.inquiry.store_asked_at.is_some()
+        !self.lookup.asked.is_empty() || self.lookup.store_asked_at.is_some()
     }
 
-    fn add_hint(&mut self, hint: VolumeLocation) {
+    pub fn add_hint(&mut self, hint: VolumeLocation) {
         self.found.insert(hint.volume, hint);
     }
 
-    pub fn record_search_result(&mut self, result: &SearchResult) {
-        self.add_hint(result.location.clone());
-        let successors = result.predecessors.iter().map(|it| (*it, result.location.volume));
-        self.reported_successors.extend(successors);
-    }
-
-    pub fn record_answer(&mut self, from: NodeId, answer: &NameAnswer, now: Duration) {
-        for (volume, successor) in &answer.successors {
-            self.reported_successors.insert((*volume, successor.volume));
-            self.found.entry(successor.volume).or_insert_with(|| successor.clone());
-        }
-        self.inquiry.answered.insert(from);
-        // The election that this host waits for may start a search.
-        let precedes_election = !self.has_serving_candidate
-            && answer.locations.iter().any(|location| !location.has_controller);
-        let search_duration = answer.search_duration.unwrap_or_default().min(RIVAL_TIMEOUT);
-        if precedes_election || !search_duration.is_zero() {
-            self.inquiry.provisional.insert(from, now + search_duration);
-        }
-        if answer.search_duration.is_some() && self.selector.id.is_none() {
-            self.rival_deadline.get_or_insert(now + RIVAL_TIMEOUT);
-        }
-        self.inquiry.intact_replicas.extend(answer.intact_volumes.iter().map(|it| (*it, from)));
+    pub fn record_answer(&mut self, from: NodeId, answer: &NameAnswer) {
+        self.lookup.answered.insert(from);
         self.max_host_count = self.max_host_count.max(answer.host_count);
-        for rival in &answer.rivals {
-            self.found.entry(rival.volume).or_insert_with(|| rival.clone());
-        }
         answer.locations.iter().for_each(|location| self.add_hint((&*location.config).into()));
     }
 
     pub fn record_stored_name(&mut self, stored: StoredName, now: Duration) {
-        if self.inquiry.get_store_answer_time().is_none() {
-            self.inquiry.stored = Some((stored, now));
+        if self.lookup.get_store_answer_time().is_none() {
+            self.lookup.stored = Some((stored, now));
         }
     }
 
     pub fn record_link_failure(&mut self, node: NodeId) {
-        if self.inquiry.asked.contains_key(&node) {
-            self.inquiry.unreachable.insert(node);
+        if self.lookup.asked.contains_key(&node) {
+            self.lookup.unreachable.insert(node);
         }
     }
 
@@ -198,9 +160,6 @@ impl Resolution {
             self.choose_candidate(context, &candidates)?
         };
         context.searches.cancel_target(self.get_search_target());
-        for volume in candidates.keys().filter(|_| self.selector.id.is_none()) {
-            context.searches.cancel_target(SearchTarget::Successor(*volume));
-        }
         Some(result)
     }
 
@@ -217,25 +176,17 @@ impl Resolution {
         own_configs: impl Iterator<Item = &'a Arc<VolumeConfig>>,
     ) -> BTreeMap<VolumeId, BTreeSet<NodeId>> {
         let name = &self.selector.name;
-        let catalog = context.directory.get_catalog();
         let mut hints = Vec::from_iter(self.found.values().cloned());
-        hints.extend(self.inquiry.get_stored_location().cloned());
-        hints.extend(catalog.volumes.get(name).cloned());
-        hints.extend(catalog.rivals.get(name).into_iter().flatten().cloned());
+        hints.extend(self.lookup.get_stored_location().cloned());
+        hints.extend(context.directory.get_catalog().list_locations(name).cloned());
         let mut configs = Vec::from_iter(own_configs.filter(|it| it.name == *name).cloned());
         // A route outlives a volume whose replicas were all wiped, and only the store can say so.
-        let has_store_answered = self.inquiry.get_store_answer_time().is_some();
+        let has_store_answered = self.lookup.get_store_answer_time().is_some();
         let is_hinted = |volume| hints.iter().any(|hint| hint.volume == volume);
         let remembered = context.routes.get_configs().filter(|config| config.name == *name);
         configs
             .extend(remembered.filter(|it| !has_store_answered || is_hinted(it.volume)).cloned());
-        for config in configs {
-            hints.push(VolumeLocation::from(&*config));
-            let nodes = config.former_members.iter().map(|member| member.node).collect();
-            hints.extend(config.recovered_from.map(|volume| VolumeLocation { volume, nodes }));
-        }
-        let successors = hints.iter().filter_map(|hint| catalog.successors.get(&hint.volume));
-        hints.extend(Vec::from_iter(successors.cloned()));
+        hints.extend(configs.iter().map(|config| VolumeLocation::from(&**config)));
 
         let mut candidates: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for hint in hints.iter().filter(|hint| self.selector.allows_id(hint.volume)) {
@@ -261,97 +212,50 @@ impl Resolution {
             self.contested_at = None;
         } else if self.contested_at.is_none() {
             // The decision must not rest on answers from before a long wait.
-            (self.contested_at, self.inquiry) = (Some(now), Inquiry::default());
+            let stored = std::mem::take(&mut self.lookup).get_stored_location().cloned();
+            stored.into_iter().for_each(|hint| self.add_hint(hint));
+            self.contested_at = Some(now);
         }
-        self.has_serving_candidate = !serving.is_empty();
-        if self.has_serving_candidate {
-            self.inquiry.expire_provisional_answers(now);
-        } else if let Some(deadline) = &mut self.rival_deadline {
-            // The search for a successor starts only once a candidate serves.
-            *deadline = now + RIVAL_TIMEOUT;
-        }
-        // The host of a recovered volume is the only one that is sure to know of it, and it was a
-        // member of the old one.
         if self.selector.id.is_none() {
             candidates.values().flatten().for_each(|node| _ = self.ask_host(context, *node));
         }
-        let may_have_rival = self.rival_deadline.is_some_and(|deadline| now < deadline)
-            && self.inquiry.get_store_answer_time().is_none();
-        let is_complete =
-            self.selector.id.is_some() || !(may_have_rival || self.inquiry.is_awaiting_host(now));
-        let result = match (&serving[..], self.contested_at) {
-            ([config], None) if is_complete => Some(Ok(config.clone())),
-            (_, Some(since)) => self.decide_contest(context, candidates, &serving, now - since),
-            _ => None,
-        };
-        if result.is_none() {
-            candidates.keys().for_each(|volume| context.ask_route(*volume));
-            let is_overdue = serving.is_empty() && now >= self.started_at + HINT_TIMEOUT;
-            if is_overdue || may_have_rival || self.contested_at.is_some() {
-                self.ask_store(context);
-                context.searches.request_target(self.get_search_target(), now);
-                for config in &serving {
-                    context.searches.request_target(SearchTarget::Successor(config.volume), now);
-                }
-            }
+        let is_overdue = serving.is_empty() && now >= self.started_at + HINT_TIMEOUT;
+        if is_overdue || self.contested_at.is_some() {
+            self.ask_store(context);
+            context.searches.request_target(self.get_search_target(), now);
         }
-        result
-    }
-
-    /// Decides between several candidates, of which `serving` have had a controller for `duration`.
-    fn decide_contest(
-        &self,
-        context: &Context,
-        candidates: &BTreeMap<VolumeId, BTreeSet<NodeId>>,
-        serving: &[Arc<VolumeConfig>],
-        duration: Duration,
-    ) -> Option<ResolutionResult> {
-        let config = serving.first().filter(|_| duration >= RIVAL_TIMEOUT)?;
-        let rivals = candidates.keys().filter(|volume| **volume != config.volume);
-        let rivals = rivals.filter_map(|volume| context.routes.get(*volume)?.config.as_deref());
-        let rivals = Vec::from_iter(rivals);
-        let catalog = context.directory.get_catalog();
-        let is_successor = |rival: &&VolumeConfig| {
-            // No host reports the deletion of a volume that was deleted without a majority.
-            let is_abandoned = catalog.abandoned_volumes.contains_key(&rival.volume);
-            let has_returned_name = is_abandoned && catalog.is_listed(&config.name, config.volume);
-            rival.may_descend_from(config, is_abandoned) && !has_returned_name
-        };
-        let is_ambiguous = serving.len() > 1
-            || rivals.iter().any(is_successor)
-            || self.list_other_owners(context, config).iter().any(|it| candidates.contains_key(it));
-        let is_electing = |rival: &&VolumeConfig| {
-            rival.has_quorum(|it| self.inquiry.intact_replicas.contains(&(rival.volume, it.node)))
-        };
-        if duration < CONFLICT_TIMEOUT && (is_ambiguous || rivals.iter().any(is_electing)) {
-            None
-        } else if is_ambiguous {
+        if let [config] = &serving[..]
+            && !self.has_other_owner(context, config, candidates.keys())
+        {
+            // With one candidate, the store was asked only for a hint.
+            let is_complete = self.selector.id.is_some()
+                || !(self.lookup.is_awaiting_host(now)
+                    || (self.contested_at.is_some() && self.lookup.is_awaiting_store(now)));
+            if is_complete {
+                return Some(Ok(config.clone()));
+            }
+        } else if self.contested_at.is_some_and(|at| now >= at + CONFLICT_TIMEOUT) {
             let (name, volumes) = (&self.selector.name, Vec::from_iter(candidates.keys()));
             tracing::error!(name, ?volumes, "refusing a name that several volumes have");
-            Some(Err(OpenError::AmbiguousName))
-        } else {
-            Some(Ok(config.clone()))
+            return Some(Err(OpenError::AmbiguousName));
         }
+        candidates.keys().for_each(|volume| context.ask_route(*volume));
+        None
     }
 
-    /// Returns the volumes that are known to have taken the name from `config`'s, serving or not.
-    fn list_other_owners(&self, context: &Context, config: &VolumeConfig) -> Vec<VolumeId> {
-        let (catalog, name) = (context.directory.get_catalog(), &config.name);
-        let mut owners = Vec::new();
-        let listed = if self.inquiry.get_store_answer_time().is_some() {
-            self.inquiry.get_stored_location()
-        } else {
-            let reported = self.reported_successors.iter().filter(|(volume, successor)| {
-                *volume == config.volume && !catalog.has_lost_name(name, *successor)
-            });
-            owners.extend(reported.map(|(_, successor)| *successor));
-            catalog.find_listed_successor(name, config.volume)
-        };
-        let locations = listed.into_iter().chain(catalog.successors.get(&config.volume));
-        owners.extend(locations.map(|location| location.volume));
-        // The catalog follows a recovery only with the next report.
-        owners.retain(|owner| *owner != config.volume && Some(*owner) != config.recovered_from);
-        owners
+    /// Whether one of `candidates`, which has no majority, owns the name of the serving `config`.
+    fn has_other_owner<'a>(
+        &self,
+        context: &Context,
+        config: &VolumeConfig,
+        mut candidates: impl Iterator<Item = &'a VolumeId>,
+    ) -> bool {
+        let stored_owner = self.lookup.get_stored_location().map(|location| location.volume);
+        candidates.any(|&other| {
+            let source =
+                context.routes.get(other).and_then(|it| it.config.as_ref()?.recovered_from);
+            context.directory.get_catalog().is_name_owned_by(config, stored_owner, other, source)
+        })
     }
 
     /// Returns `Some` when the resolution has failed.
@@ -367,18 +271,18 @@ impl Resolution {
         if now >= self.started_at + HINT_TIMEOUT {
             context.searches.request_target(self.get_search_target(), now);
         }
-        let is_query_due = self.inquiry.stored.is_some()
-            || self.inquiry.store_asked_at.is_some_and(|(at, _)| now >= at + store_delay);
+        let is_query_due = self.lookup.stored.is_some()
+            || self.lookup.store_asked_at.is_some_and(|(at, _)| now >= at + store_delay);
         if is_query_due && budget.spent_until <= now + MAX_QUERY_BURST {
             let sent_count = hosts.keys().filter(|node| self.ask_host(context, **node)).count();
             budget.spent_until = budget.spent_until.max(now) + QUERY_COST * sent_count as u32;
         }
         // A new or wiped host knows only a few hosts, or just itself, until a catalog has arrived.
-        let answered = &self.inquiry.answered;
+        let answered = &self.lookup.answered;
         let have_all_answered = hosts.keys().all(|node| answered.contains(node))
             && hosts.len() >= self.max_host_count.max(REPLICA_COUNT);
         // Without a candidate, a record in the store is of a deleted volume, or of another id.
-        let store_answer_time = self.inquiry.get_store_answer_time();
+        let store_answer_time = self.lookup.get_store_answer_time();
         let has_store_denied =
             store_answer_time.is_some_and(|at| now >= at + CONTRADICTION_TIMEOUT);
         match self.selector.id {
@@ -399,11 +303,11 @@ impl Resolution {
     /// Asks `node` until it has answered. Returns whether this call sent a message.
     fn ask_host(&mut self, context: &mut Context, node: NodeId) -> bool {
         let now = context.now;
-        let asked_at = self.inquiry.asked.get(&node).copied();
-        let is_due = !self.inquiry.answered.contains(&node)
+        let asked_at = self.lookup.asked.get(&node).copied();
+        let is_due = !self.lookup.answered.contains(&node)
             && asked_at.is_none_or(|(_, last_at)| now >= last_at + RETRANSMIT_INTERVAL);
         if is_due {
-            self.inquiry.asked.insert(node, (asked_at.map_or(now, |(first_at, _)| first_at), now));
+            self.lookup.asked.insert(node, (asked_at.map_or(now, |(first_at, _)| first_at), now));
             // A tombstone is known by its id alone. Its answer precedes that of the name.
             self.selector.id.into_iter().for_each(|id| context.send(node, Message::Locate(id)));
             let name = self.selector.name.clone();
@@ -414,8 +318,8 @@ impl Resolution {
 
     /// Asks the store until it has answered.
     fn ask_store(&mut self, context: &mut Context) {
-        let (now, asked_at) = (context.now, self.inquiry.store_asked_at);
-        if self.inquiry.get_store_answer_time().is_some()
+        let (now, asked_at) = (context.now, self.lookup.store_asked_at);
+        if self.lookup.get_store_answer_time().is_some()
             || asked_at.is_some_and(|(_, last_at)| now < last_at + RETRANSMIT_INTERVAL)
         {
             return;
@@ -424,11 +328,11 @@ impl Resolution {
         let reader = if context.directory.get_own_host().is_some() {
             Some(context.id)
         } else {
-            let answered = context.rng.choice(&self.inquiry.answered).copied();
+            let answered = context.rng.choice(&self.lookup.answered).copied();
             answered.or_else(|| context.directory.choose_next_host(&mut context.rng))
         };
         let Some(reader) = reader else { return };
-        self.inquiry.store_asked_at = Some((asked_at.map_or(now, |(first_at, _)| first_at), now));
+        self.lookup.store_asked_at = Some((asked_at.map_or(now, |(first_at, _)| first_at), now));
         let name = self.selector.name.clone();
         context.send(reader, Message::FindStoredName { name, token: self.token });
     }

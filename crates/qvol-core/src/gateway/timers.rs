@@ -64,7 +64,7 @@ impl Gateway {
         self.frontend.tick(context, is_lease_due);
         self.lookups.is_dirty = true;
         self.recheck_handshakes();
-        self.overlay.set_scheduling_delay(delay.estimate_delay(is_overloaded));
+        self.broadcast_graph.set_scheduling_delay(delay.estimate_delay(is_overloaded));
         self.advance_broadcasts();
         self.advance_calls(None);
         self.run_elections();
@@ -119,9 +119,6 @@ impl Gateway {
             self.update_shards(true);
             self.shard_calls.remove_abandoned(&self.context);
             self.locate_orphans();
-            if self.is_host() {
-                self.announce_successors();
-            }
             self.context.routes.remove_idle(self.context.now);
             self.context.latencies.remove_idle(self.context.now);
             self.context.deferred.remove_idle();

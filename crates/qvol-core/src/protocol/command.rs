@@ -142,8 +142,8 @@ pub struct ReplicaCommand {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ReplicaAction {
-    /// Makes the replica the only voter of `new_volume`, under the same name. Its controller then
-    /// adds replicas. The old volume keeps its other replicas.
+    /// Makes the replica the only voter of `new_volume`, whose name is a [`crate::NameKind::Recovered`].
+    /// Its controller then adds replicas. The old volume keeps its name and its other replicas.
     Recover { new_volume: VolumeId, hints: RecoveryHints },
     /// Deletes the replica. It leaves no tombstone, which would delete the other replicas too.
     Discard,

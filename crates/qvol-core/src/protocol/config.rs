@@ -105,9 +105,9 @@ pub struct VolumeConfig {
     pub is_deleted: bool,
     /// The volume that `qvol volume recover` made this one from.
     pub recovered_from: Option<VolumeId>,
-    /// The other members of `recovered_from`. They keep their data, and may regain a majority.
+    /// The name that the volume had before its first recovery. The guest's disk serial derives from it.
     #[serde(default)]
-    pub former_members: Vec<Member>,
+    pub original_name: Option<String>,
     /// Writes wait while there are fewer voters. A recovered volume starts with one.
     #[serde(default)]
     pub min_write_voter_count: u8,

@@ -1,10 +1,10 @@
 //! Messages with which hosts find each other and their volumes.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskPosition, HostInfo, Incarnation, Slot, VolumeConfig, VolumeId, VolumeLocation};
+use crate::{DiskPosition, HostInfo, Incarnation, Slot, VolumeConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -49,15 +49,6 @@ pub struct NameAnswer {
     pub token: u64,
     /// Each volume of this name that the sender holds or controls.
     pub locations: Vec<Location>,
-    /// Those of which it has a replica that votes.
-    pub intact_volumes: Vec<VolumeId>,
-    /// The other volumes of this name that the sender has heard of, if it has `locations`.
-    pub rivals: Vec<VolumeLocation>,
-    /// Each volume of `locations` that the sender knows to have lost the name, with its successor.
-    pub successors: Vec<(VolumeId, VolumeLocation)>,
-    /// Set if one of `locations` has had an outage. The sender searches for more rivals for this much
-    /// longer, and is then to be asked again.
-    pub search_duration: Option<Duration>,
     /// How many hosts the sender knows.
     pub host_count: usize,
 }

@@ -54,21 +54,6 @@ impl VolumeConfig {
     /// last index, and new writes must win.
     pub(crate) const RECOVERY_INDEX_GAP: LogIndex = 1 << 40;
 
-    /// Returns the number of successive recoveries that led to this volume, or 0 before its first epoch.
-    fn count_recoveries(&self) -> u64 {
-        let last_epoch = self.epoch_history.0.last().filter(|_| self.recovered_from.is_some());
-        last_epoch.map_or(0, |(_, first_index)| first_index / Self::RECOVERY_INDEX_GAP)
-    }
-
-    /// Whether this volume was recovered from `other`, or may have been in several steps. A config names
-    /// only the last step. An `other` that is no recovery itself counts as a reuse of the name
-    /// if this volume `is_abandoned`, which frees its name.
-    pub fn may_descend_from(&self, other: &Self, is_abandoned: bool) -> bool {
-        self.recovered_from == Some(other.volume)
-            || ((other.recovered_from.is_some() || !is_abandoned)
-                && self.count_recoveries() > other.count_recoveries() + 1)
-    }
-
     /// As [`EpochHistory::get_epoch`], but also from the archives.
     pub fn find_epoch(&self, index: LogIndex) -> Option<Epoch> {
         let mut archived = self.epoch_archives.iter().flat_map(|archive| &archive.epochs);

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
-    Counters, DiskPosition, DiskSpace, Epoch, HostInfo, Incarnation, Incident, MarkerState, NodeId,
+    Counters, DiskPosition, DiskSpace, HostInfo, Incarnation, Incident, MarkerState, NodeId,
     ReplicaId, ReplicaStatus, ResyncLimits, VolumeConfig, VolumeId,
 };
 
@@ -92,8 +92,6 @@ pub(crate) struct ReplicaSummary {
     pub lease_expiry: Option<Duration>,
     /// The replica's host should try to take the volume over.
     pub is_election_due: bool,
-    /// The latest promise that followed a time in which the volume may have had no majority.
-    pub outage_promise: Option<Epoch>,
 }
 
 /// What a shard needs of its gateway's state.

@@ -276,13 +276,6 @@ impl Replica {
         }
         let is_fresh = address.epoch > self.record.promised;
         if is_fresh {
-            // A restart of the controller's own host is no outage, because every majority has another member.
-            let promised = self.record.promised;
-            let has_restarted =
-                self.doubt.is_recovered_promise(promised) && promised.node != context.id;
-            if self.lease.may_follow_outage(context, has_restarted) {
-                self.record.outage_promise = Some(address.epoch);
-            }
             self.raise_promise(context, disk, address.epoch);
             self.save(disk);
         } else if self.lease.is_promise_pending() {

@@ -7,8 +7,8 @@ use super::{
     records::ReplicaRecord, replicas::Replicas,
 };
 use crate::{
-    BlockContent, BlockRun, CommandOutcome, Member, RecoveryHints, ReplicaAction, ReplicaCommand,
-    ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId,
+    BlockContent, BlockRun, CommandOutcome, Member, NameKind, RecoveryHints, ReplicaAction,
+    ReplicaCommand, ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId,
 };
 
 /// The storage turns a damaged table page into this many corrupt blocks of version 1, which can reach
@@ -130,12 +130,16 @@ fn recover_replica(
     let voters = vec![Member { replica: id, node: context.id, slot: context.slot }];
     let hinted_size = Some(hints.min_size_bytes).filter(|it| crate::validate_size(*it).is_ok());
     let size_bytes = old.size_bytes.max(hinted_size.unwrap_or(0));
-    let mut config = VolumeConfig::new(new_volume, old.name.clone(), size_bytes, voters);
+    let name = NameKind::Recovered.format_name(&old.name, new_volume);
+    let mut config = VolumeConfig::new(new_volume, name, size_bytes, voters);
     config.recovered_from = Some(old.volume);
     config.limits = old.limits;
     config.min_write_voter_count = if hints.allows_single_copy { 1 } else { 2 };
-    config.former_members = old.get_members().filter(|member| member.replica != id).collect();
-    config.record_event(context.unix_time, format!("recovered from volume {}", old.volume));
+    config.original_name = Some(old.original_name.as_ref().unwrap_or(&old.name).clone());
+    config.record_event(
+        context.unix_time,
+        format!("recovered from volume {}:{}", old.name, old.volume),
+    );
     let history = &disk.record.history;
     let mut record = ReplicaRecord::new(new_volume, history, Some(Arc::new(config)));
     record.recovery_index = source.last_index + VolumeConfig::RECOVERY_INDEX_GAP;

@@ -8,7 +8,7 @@ use super::context::Context;
 use crate::{
     Endpoint, Epoch, Lease, ReplicaId, VolumeConfig,
     protocol::elapsed::ElapsedTimes,
-    timing::{LEASE_INTERVAL, ORPHAN_DELAY, from_millis, get_lease_duration},
+    timing::{LEASE_INTERVAL, from_millis, get_lease_duration},
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
@@ -203,11 +203,5 @@ impl LeaseState {
         let old_expiry = self.expiry;
         self.shorten(get_lease_end(context, promised, false));
         self.expiry < old_expiry
-    }
-
-    /// Whether the volume may have had no majority before a fresh promise. `has_restarted` says that
-    /// the replica has restarted since its last promise to a controller on another host.
-    pub fn may_follow_outage(&self, context: &Context, has_restarted: bool) -> bool {
-        (has_restarted && !self.has_served) || context.get_elapsed(self.expiry) > ORPHAN_DELAY
     }
 }

@@ -13,8 +13,8 @@ use crate::{
     VolumeConfig, flow::Backoff, timing::LEASE_INTERVAL,
 };
 
-/// Covers the dial of a host that has just returned. A member that is later than this costs a name
-/// conflict, and no data.
+/// Covers the dial of a host that has just returned. A member that is later than this costs a needless
+/// recovery, and no data.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a longer gap between two polls, the thread was paused and the answers are out of date.
 const MAX_POLL_GAP: Duration = Duration::from_secs(1);

@@ -177,6 +177,5 @@ pub(super) fn summarize_replica(
             && foreign_node.is_none()
             && replica.lease.is_election_due(context.now)
             && !replica.is_deferring_votes(context, disk),
-        outage_promise: replica.record.outage_promise,
     }
 }

@@ -53,10 +53,6 @@ pub(super) struct ReplicaRecord {
     /// What the last command that the replica refused, or was recovered by, had expected.
     #[serde(default)]
     pub last_decided: Option<ReplicaVersion>,
-    /// The latest promise that followed a time in which the volume may have had no majority, and so
-    /// may have lost its name.
-    #[serde(default)]
-    pub outage_promise: Option<Epoch>,
 }
 
 impl ReplicaRecord {
@@ -76,7 +72,6 @@ impl ReplicaRecord {
             recovery_index: 0,
             is_damaged_source: false,
             last_decided: None,
-            outage_promise: None,
         }
     }
 }

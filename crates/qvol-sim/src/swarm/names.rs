@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{CommandAction, CommandOutcome, DeleteCondition, HostCall, Reply};
+use qvol_core::HostCall;
 
 use super::Run;
 use crate::{VolumeIndex, from_millis};
@@ -12,38 +12,18 @@ pub(super) const OPEN_TIMEOUT: Duration = from_millis(5000);
 
 impl Run {
     pub(super) fn check_names(&mut self) {
-        for volume in 0..self.plan.volume_count {
-            let mut namesakes = self.list_live_volumes();
-            namesakes.retain(|other| self.has_same_name(*other, volume));
-            if namesakes.len() > 1 {
-                self.check_conflict_is_refused(volume, &namesakes);
-                self.rng.shuffle(&mut namesakes);
-                namesakes.split_off(1).into_iter().for_each(|other| self.force_deletion(other));
-            }
-            if let Some(&expected) = namesakes.first() {
-                let mut opened = self.open_name(volume);
-                if opened.is_none() && self.delete_abandoned_successors(expected) {
-                    opened = self.open_name(volume);
-                }
-                assert_eq!(opened, Some(expected), "the name of volume{volume} leads elsewhere");
-            }
+        for volume in self.list_live_volumes() {
+            assert_eq!(
+                self.open_name(volume),
+                Some(volume),
+                "the name of volume{volume} leads elsewhere"
+            );
         }
         for volume in self.world.list_volumes() {
             if self.world.get_config(volume).is_deleted {
                 self.check_deletion(volume);
             }
         }
-    }
-
-    /// A volume that was recovered from `volume` and has lost its majority keeps the name in conflict,
-    /// until the operator deletes it. Returns whether there was one.
-    fn delete_abandoned_successors(&mut self, volume: VolumeIndex) -> bool {
-        let mut successors = self.abandoned_volumes.clone();
-        successors.retain(|other| {
-            self.world.get_volume(*other).origin.is_some_and(|origin| origin.volume == volume)
-        });
-        successors.iter().for_each(|successor| self.apply_tombstone(*successor));
-        !successors.is_empty()
     }
 
     fn apply_tombstone(&mut self, volume: VolumeIndex) {
@@ -69,29 +49,6 @@ impl Run {
         let is_open = self.world.try_run_until(OPEN_TIMEOUT, |world| world.is_connected(client));
         self.world.remove_client(client);
         is_open.then(|| self.world.get_client_volume(client))
-    }
-
-    /// A recovered volume lacks what its origin's majority has written since.
-    fn check_conflict_is_refused(&mut self, volume: VolumeIndex, namesakes: &[VolumeIndex]) {
-        let origin = self.open_name(volume).and_then(|opened| self.world.get_volume(opened).origin);
-        let Some(origin) = origin.filter(|origin| namesakes.contains(&origin.volume)) else {
-            return;
-        };
-        panic!("a plain name opened a copy of volume{}, which has a majority", origin.volume);
-    }
-
-    fn force_deletion(&mut self, volume: VolumeIndex) {
-        for action in [CommandAction::FenceWriter, CommandAction::Delete(DeleteCondition::NoWriter)]
-        {
-            // A config change of the controller's own can come first.
-            let is_done = (0..3).any(|_| {
-                let (via, call) =
-                    (self.draw_host(), self.world.build_command(volume, action.clone()));
-                let token = self.world.start_call(via, call);
-                self.world.wait_for_call(token) == Ok(Reply::Outcome(CommandOutcome::Done))
-            });
-            assert!(is_done, "{action:?} fails on the healthy volume{volume}");
-        }
     }
 
     /// Every replica must go. Only if no host knows of the deletion any more, which takes two disks

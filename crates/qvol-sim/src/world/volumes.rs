@@ -2,7 +2,9 @@
 
 use std::{ops::Range, sync::Arc};
 
-use qvol_core::{Call, HostCall, ReplicaId, Reply, VolumeConfig, VolumeId, VolumeLocation};
+use qvol_core::{
+    Call, HostCall, NameKind, ReplicaId, Reply, VolumeConfig, VolumeId, VolumeLocation,
+};
 
 use super::{CallToken, NodeIndex, World, admin::CALL_TIMEOUT};
 use crate::history::Tick;
@@ -116,7 +118,8 @@ impl World {
         {
             self.trace(format_args!("volume{volume} is recovered as volume{}", self.volumes.len()));
             let origin = Some(Origin { volume, source, tick: self.history.advance_tick() });
-            self.volumes.push(Volume { id, origin, ..self.volumes[volume].clone() });
+            let name = NameKind::Recovered.format_name(&self.volumes[volume].name, id);
+            self.volumes.push(Volume { id, name, origin, ..self.volumes[volume].clone() });
         }
     }
 

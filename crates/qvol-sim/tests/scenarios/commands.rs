@@ -438,6 +438,26 @@ fn a_recovered_volume_has_the_hinted_size_and_no_writer() {
     assert_eq!((config.writer, config.size_bytes), (Default::default(), hints.min_size_bytes));
 }
 
+#[test]
+fn a_writer_that_a_recovery_has_missed_does_not_reach_the_new_volume() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.wait_for_controller(A);
+    cluster.cut_power(C);
+    let client = cluster.attach_writer(F);
+    lose_majority(&mut cluster);
+    cluster.start_node(C);
+    cluster.run_for(TIMEOUT);
+    let command = plan_replica_command(&mut cluster, C, RECOVER);
+    assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
+
+    cluster.reconnect_client(client, F);
+    cluster.run_for(TIMEOUT);
+    assert!(!cluster.is_connected(client));
+    let recovered = cluster.find_volume(NEW_VOLUME).unwrap();
+    let successor = cluster.add_client(F, recovered);
+    cluster.write(successor, X);
+}
+
 /// An expected failure. See `journal/bug-undecided-delete-keeps-replicas.md`.
 #[test]
 #[should_panic(expected = "the deleted volume keeps its replicas")]

@@ -1,6 +1,9 @@
 //! A handshake opens the volume that serves under its name, whatever else the node holds.
 
-use qvol_core::{Call, CallError, CommandAction, DeleteCondition, Message, Reply};
+use qvol_core::{
+    Call, CallError, CommandAction, DeleteCondition, HostCall, Message, ReplicaAction,
+    ReplicaCommand, Reply, VolumeId,
+};
 
 use crate::cluster::*;
 
@@ -49,56 +52,55 @@ fn a_handshake_leaves_a_volume_that_is_deleted_out_of_its_reach() {
     assert_eq!(status.frontends, [cluster.get_node_id(C)]);
 }
 
+fn resolve_name(cluster: &mut Cluster, node: usize, name: &str) -> Result<VolumeId, CallError> {
+    let lookup = cluster.start_call(node, Call::FindVolume(name.into()));
+    cluster.wait_for_call(lookup).map(|reply| match reply {
+        Reply::Location(location) => location.volume,
+        reply => panic!("unexpected reply {reply:?}"),
+    })
+}
+
+/// Hosts that count as gone can return, and must then serve although no other host runs.
 #[test]
-fn a_majority_that_returns_learns_that_its_name_has_gone_to_another_volume() {
-    for is_restarted in [true, false] {
-        let mut cluster =
-            Cluster::new(WorldOptions { host_count: 6, ..build_options() }, 16 * 4096);
-        cluster.wait_for_controller(A);
-        for node in [A, B, C] {
-            if is_restarted {
-                cluster.cut_power(node);
-            } else {
-                cluster.partition(&[node], &Vec::from_iter((0..6).filter(|other| *other != node)));
-            }
-        }
-        let old_volume = cluster.get_config(VOLUME).volume;
-        cluster.recreate_volume(VOLUME, &[3, 4, 5]);
-        cluster.run_for(TIMEOUT);
-        cluster.restore_all();
-        // From before the election until long after it.
-        let name = cluster.get_config(VOLUME).name.clone();
-        let mut lookups = Vec::new();
-        for index in 0..200 {
-            lookups.push(cluster.start_call(index % 3, Call::FindVolume(name.as_str().into())));
-            cluster.run_for(from_millis(20));
-        }
-        for lookup in lookups {
-            let result = cluster.wait_for_call(lookup);
-            let is_old = matches!(&result, Ok(Reply::Location(it)) if it.volume == old_volume);
-            assert!(!is_old, "{result:?}");
-        }
-        let lookup = cluster.start_call(A, Call::FindVolume(name.as_str().into()));
-        assert!(matches!(cluster.wait_for_call(lookup), Err(CallError::Refused(_))));
+fn a_majority_that_returns_alone_after_a_recovery_serves_only_its_own_name() {
+    let mut cluster = Cluster::new(WorldOptions { host_count: 6, ..build_options() }, 16 * 4096);
+    cluster.wait_for_controller(A);
+    let old = cluster.get_volume(VOLUME).clone();
+    [A, B].into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.run_for(TIMEOUT);
+    let command = ReplicaCommand {
+        expected: cluster.get_host_status(C).replicas[0].version,
+        action: ReplicaAction::recover_as(VolumeId(7)),
+        is_cancelled: false,
+    };
+    cluster.call_host(C, HostCall::CommandReplica(command)).unwrap();
+    cluster.run_for(TIMEOUT);
+    let new_name = format!("{}.r-0000000000000007", old.name);
+    assert_eq!(resolve_name(&mut cluster, 5, &new_name), Ok(VolumeId(7)));
+
+    (C..6).for_each(|node| cluster.cut_power(node));
+    [A, B].into_iter().for_each(|node| cluster.start_node(node));
+    assert_eq!(resolve_name(&mut cluster, A, &old.name), Ok(old.id));
+    assert_eq!(resolve_name(&mut cluster, A, &new_name), Err(CallError::Timeout));
+    cluster.restore_all();
+    for node in 0..6 {
+        assert_eq!(resolve_name(&mut cluster, node, &old.name), Ok(old.id));
+        assert_eq!(resolve_name(&mut cluster, node, &new_name), Ok(VolumeId(7)));
     }
 }
 
+/// The store has lost the name. No catalog lists the second volume, but a member of the first holds it.
 #[test]
-fn a_majority_that_returned_in_a_partition_stops_serving_its_name_when_that_heals() {
-    let mut cluster = Cluster::new(WorldOptions { host_count: 6, ..build_options() }, 16 * 4096);
+fn a_name_that_two_volumes_serve_is_refused() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
     cluster.wait_for_controller(A);
-    [A, B, C].into_iter().for_each(|node| cluster.cut_power(node));
-    cluster.recreate_volume(VOLUME, &[3, 4, 5]);
-    cluster.run_for(TIMEOUT);
-    let partition = cluster.partition(&[A, B, C], &[3, 4, 5]);
-    [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
-    cluster.run_for(TIMEOUT);
-    cluster.remove_rules(&partition);
-    cluster.run_for(TIMEOUT);
+    cluster.recreate_volume(VOLUME, &[C, D, E]);
+    cluster.run_for(from_millis(1000));
     let name = cluster.get_config(VOLUME).name.clone();
-    let lookup = cluster.start_call(A, Call::FindVolume(name.as_str().into()));
-    let result = cluster.wait_for_call(lookup);
-    assert!(matches!(result, Err(CallError::Refused(_))), "{result:?}");
+    for node in [A, B, C, D, E] {
+        let result = resolve_name(&mut cluster, node, &name);
+        assert!(matches!(result, Err(CallError::Refused(_))), "n{node}: {result:?}");
+    }
 }
 
 #[test]

@@ -141,6 +141,13 @@ impl TestCluster {
         serde_json::from_str(&self.run(&[arguments, &["--json"]].concat())).unwrap()
     }
 
+    /// Runs `qvol volume recover VOLUME --yes OPTIONS`, and returns the new volume's name.
+    #[track_caller]
+    pub fn recover_volume(&self, volume: &str, options: &[&str]) -> String {
+        let report = self.run_json(&[&["volume", "recover", volume, "--yes"], options].concat());
+        report["new_name"].as_str().unwrap().to_owned()
+    }
+
     /// Runs `qvol dev ARGUMENTS --dir DIR`, such as `["store", "kill"]`, and asserts success.
     #[track_caller]
     pub fn run_dev(&self, arguments: &[&str]) -> String {

@@ -182,6 +182,12 @@ fn disconnected_client_of_a_lost_volume_does_not_block_the_next_of_that_name() {
     drop(clients);
     cluster.wait_until_state("disk", "unavailable");
     cluster.run(&["volume", "delete", "disk", "--id", &id, "--without-majority"]);
+    for action in ["wipe", "start"] {
+        cluster.control_nodes(action, &["node4", "node5"]);
+    }
+    wait_until("the name is free", || {
+        cluster.build_command(&["volume", "delete", "disk"]).output().unwrap().status.success()
+    });
     cluster.create_volume("disk", "64MiB", &["node1", "node2", "node3"]);
     assert_eq!(RawClient::open(&node, Transport::Unix, "disk").read_block(0), 0);
 }

@@ -18,7 +18,7 @@ from harness.verdicts import check_promise, register_case, require_condition, wa
 
 @register_case("recover", "recreate")
 def disconnect_with_pending_read(variant):
-    """The volume has lost its majority for good. A new one of that name opens on the client's node."""
+    """The volume has lost its majority for good. A new one opens on the client's node."""
     cluster = DevCluster(5)
     old_id = cluster.create_volume()
     client = cluster.connect_client("node4", f"disk:{old_id}@guest")
@@ -30,12 +30,16 @@ def disconnect_with_pending_read(variant):
     time.sleep(1)
     client.disconnect()
     if variant == "recover":
-        cluster.retry_cli("volume recover disk --yes")
+        cluster.recover_volume()
     else:
         cluster.retry_cli(f"volume delete disk --id {old_id} --without-majority")
+        for name in ("node2", "node3"):
+            cluster.wipe_node(name)
+            cluster.start_nodes(name)
+        cluster.retry_cli("volume delete disk")
         cluster.create_volume(nodes=["node1", "node4", "node5"])
     cluster.wait_until_healthy()
-    export = f"disk:{cluster.show_volume()['id']}@new-guest"
+    export = f"{cluster.volume_name}:{cluster.show_volume()['id']}@new-guest"
     cluster.write_block("node5", export=export)
     outcome = cluster.try_write_block("node4", export, 45)
     check_promise(

@@ -5,7 +5,7 @@ import shutil
 
 from harness.deployment import Deployment
 from harness.processes import run_command
-from harness.verdicts import check_promise, register_case, require_condition, wait_until
+from harness.verdicts import check_promise, register_case, wait_until
 
 
 def check_name_conflict(cluster, new_id):
@@ -21,25 +21,6 @@ def check_name_conflict(cluster, new_id):
     cluster.retry_cli(match[1], via="node2")
     is_open = wait_until(lambda: cluster.try_read_label("node2") == "old", 30, 1)
     check_promise(is_open, "the name is still refused")
-
-
-@register_case()
-def recovery_that_the_store_missed():
-    cluster = Deployment(5)
-    cluster.create_volume()
-    cluster.write_block("node3", "old")
-    cluster.etcd.kill()
-    cluster.kill_nodes("node2", "node3")
-    cluster.retry_cli("volume recover disk --yes --without-store")
-    new_id = cluster.show_volume()["id"]
-    cluster.start_nodes("node2", "node3")
-    require_condition(
-        lambda: "several" in cluster.try_read_label("node2"), 30, "the conflict"
-    )
-    cluster.stop_nodes(*cluster.nodes)
-    cluster.start_etcd()
-    cluster.start_nodes("node2", "node3")
-    check_name_conflict(cluster, new_id)
 
 
 @register_case()

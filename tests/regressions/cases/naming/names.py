@@ -16,76 +16,6 @@ from harness.verdicts import (
 FIRST_HOSTS, LAST_HOSTS = ("node1", "node2", "node3"), ("node4", "node5", "node6")
 
 
-def reuse_name_beside_returning_majority():
-    """Deletes `disk` without a majority, and creates it again. The old hosts return, and two new ones die."""
-    cluster = DevCluster(6)
-    old_id = cluster.create_volume(nodes=LAST_HOSTS)
-    cluster.write_block("node4", "deleted")
-    cluster.kill_nodes("node5", "node6")
-    time.sleep(8)
-    cluster.run_cli(f"volume delete disk --id {old_id} --without-majority")
-    new_id = cluster.create_volume()
-    cluster.write_block("node1", "live", f"disk:{new_id}")
-    cluster.start_nodes("node5", "node6")
-    time.sleep(35)
-    cluster.kill_nodes("node2", "node3")
-    time.sleep(10)
-    return cluster, new_id
-
-
-@register_case()
-def uri_pins_live_volume():
-    cluster, new_id = reuse_name_beside_returning_majority()
-    export = cluster.query_json("volume uri disk --node node1")["guest_export"]
-    check_promise(
-        new_id in export, f"`volume uri` prints {export} for the live volume {new_id}"
-    )
-
-
-@register_case()
-def status_keeps_live_volume():
-    cluster, new_id = reuse_name_beside_returning_majority()
-    problems = cluster.query_json("status")["problems"]
-    actions = [
-        it["action"]
-        for it in problems
-        if it["kind"] == "leftover_volume" and new_id in it["action"]
-    ]
-    check_promise(not actions, f"for the live volume, status advises {actions}")
-
-
-@register_case("paused_hosts", "rolling_restart")
-def plain_name_without_store(fault):
-    """The deleted volume's hosts return. node7 runs throughout, and its catalog lists the new volume."""
-    cluster = DevCluster(7, {"wal_size": "8MiB"}, "--store etcd")
-    old_id = cluster.create_volume()
-    cluster.write_block("node1", "deleted")
-    time.sleep(2)
-    cluster.kill_nodes(*FIRST_HOSTS)
-    cluster.retry_cli(f"volume delete disk --id {old_id} --without-majority")
-    cluster.create_volume(nodes=LAST_HOSTS)
-    cluster.write_block("node7", "live")
-    cluster.connect_at_controller("node4").disconnect()
-    time.sleep(2)
-    cluster.run_cli("dev store kill")
-    if fault == "paused_hosts":
-        cluster.signal_nodes(signal.SIGSTOP, *LAST_HOSTS)
-    cluster.start_nodes(*FIRST_HOSTS)
-    time.sleep(5)
-    if fault == "rolling_restart":
-        for name in FIRST_HOSTS:
-            cluster.restart_nodes(name)
-            time.sleep(4)
-        time.sleep(10)
-    label = cluster.try_read_label("node2")
-    check_promise(
-        label == "live" or label.startswith("refused: "),
-        f"the plain name on node2 gave {label!r}",
-    )
-    if label == "live":
-        cluster.write_block("node2", index=1)
-
-
 def restore_store_beside_paused_hosts():
     """Only the paused hosts know `disk`. node4 was down since before its creation."""
     cluster = DevCluster(4)
@@ -191,7 +121,7 @@ def interrupted_create():
     time.sleep(80)
     result = cluster.try_cli(f"volume create {name} --size 1MiB")
     check_promise(
-        result.returncode == 0,
+        "reserved" in result.text,
         f"80 s after the deletion, a create says {result.text!r}",
     )
 
@@ -208,23 +138,27 @@ def store_restore_after_delete_without_majority():
     backup.backup(store)
     time.sleep(70)
     result = cluster.try_cli("volume create disk --size 16MiB")
+    volumes = cluster.query_json("volume list")
     check_promise(
-        result.returncode == 0,
-        f"70 s after the restore, a create of the deleted name says {result.text!r}",
+        "reserved" in result.text and volumes == [],
+        f"70 s after the restore, {volumes=}, and a create says {result.text!r}",
     )
 
 
 @register_case()
 def plain_name_without_any_witness():
-    """The store and every host that knows the new volume are down when the deleted one's hosts return."""
+    """The store and all other hosts are down when the hosts of an abandoned volume return."""
     cluster = DevCluster(6, {"wal_size": "8MiB"}, "--store etcd")
     old_id = cluster.create_volume()
     cluster.write_block("node1", "deleted")
     cluster.kill_nodes(*FIRST_HOSTS)
     cluster.retry_cli(f"volume delete disk --id {old_id} --without-majority")
-    cluster.create_volume(nodes=LAST_HOSTS)
+    result = cluster.try_cli("volume create disk --size 1GiB")
     cluster.run_cli("dev store kill")
     cluster.kill_nodes(*LAST_HOSTS)
     cluster.start_nodes(*FIRST_HOSTS)
     label = cluster.try_read_label("node2", timeout=40)
-    check_promise(label != "deleted", f"the plain name on node2 gave {label!r}")
+    check_promise(
+        "reserved" in result.text and label == "deleted",
+        f"a create says {result.text!r}, and the plain name on node2 gave {label!r}",
+    )

@@ -1,10 +1,10 @@
-"""A plain name never opens the volume that `recover` replaced while a running host lists the new one."""
+"""A recovered volume has a name of its own, which never opens another volume."""
 
 import shutil
 import time
 
 from harness.deployment import Deployment, read_store
-from harness.verdicts import check_promise, log_message, register_case, wait_until
+from harness.verdicts import check_promise, register_case, require_condition
 
 
 def wipe_etcd(cluster):
@@ -22,85 +22,50 @@ def lose_majority(node_count=6, program="QVOL"):
     return cluster
 
 
-def check_old_volume_is_refused(cluster, stopped_count=3):
-    """The store and the new volume's hosts stop. A host that lists it stays up, and the old hosts return."""
-    log_message(read_store().get("catalog/volumes/disk"))
-    new_id, hosts = cluster.show_volume()["id"], cluster.list_replica_hosts()
-    cluster.kill_nodes(*hosts[:stopped_count])
+def read_labels(cluster, export, timeout=6):
+    names = filter(cluster.is_node_running, cluster.nodes)
+    return {name: cluster.try_read_label(name, export, timeout) for name in names}
+
+
+@register_case("store_down", "store_back")
+def original_returns_after_two_recoveries(variant):
+    """Both recoveries are in one store outage. No replica of the newest volume runs."""
+    cluster = Deployment(7, {"wal_size": "8MiB"})
+    cluster.create_volume(size="16MiB")
+    cluster.write_block("node3", "old")
+    time.sleep(2)
     cluster.etcd.kill()
-    witness = next(filter(cluster.is_node_running, cluster.nodes))
-    assert cluster.show_volume(via=witness)["id"] == new_id
+    for _ in range(2):
+        cluster.kill_nodes(*set(cluster.list_replica_hosts()) - {"node1"})
+        new_name = cluster.recover_volume("--without-store")
+        cluster.write_block("node1", "new")
+        cluster.wait_until_healthy()
+    assert new_name == f"disk.r-{cluster.show_volume()['id']}"
+    new_hosts = cluster.list_replica_hosts()
+    cluster.kill_nodes(*new_hosts)
     cluster.start_nodes("node2", "node3")
-    time.sleep(5)
-    labels = {
-        name: cluster.try_read_label(name, timeout=10)
-        for name in ("node2", "node3", witness)
-    }
-    cluster.try_cli("status", via=witness)
-    check_promise("old" not in labels.values(), f"the plain name gave {labels}")
+    if variant == "store_back":
+        cluster.start_etcd()
+    assert cluster.try_read_label("node2", "disk") == "old"
+    labels = read_labels(cluster, new_name)
+    check_promise("old" not in labels.values(), f"{new_name} gave {labels}")
+    cluster.start_nodes(*new_hosts)
+    for export, expected in [(new_name, "new"), ("disk", "old")]:
+        labels = read_labels(cluster, export, 30)
+        check_promise(set(labels.values()) == {expected}, f"{export} gave {labels}")
 
 
-@register_case("all_down", "one_up")
-def recover_during_store_loss(variant):
-    """etcd fails together with two hosts. It returns empty after `recover --without-store`.
-
-    With `one_up`, one replica of the new volume keeps running.
-    """
+@register_case()
+def recover_during_store_loss():
+    """etcd fails together with two hosts. It returns empty after `recover --without-store`."""
     cluster = lose_majority()
     wipe_etcd(cluster)
-    time.sleep(6)
-    cluster.retry_cli("volume recover disk --yes --without-store")
-    cluster.write_block("node1", "new")
+    new_name = cluster.recover_volume("--without-store")
     cluster.start_etcd()
-    time.sleep(40)
-    check_old_volume_is_refused(cluster, 2 if variant == "one_up" else 3)
-
-
-@register_case()
-def recover_before_upgrade():
-    cluster = lose_majority(program="QVOL_OLD")
-    time.sleep(6)
-    cluster.retry_cli("volume recover disk --yes")
-    cluster.write_block("node1", "new")
-    time.sleep(15)
-    names = ("node1", "node4", "node5", "node6")
-    cluster.upgrade_nodes(*names)
-    time.sleep(30)
-    check_old_volume_is_refused(cluster)
-
-
-@register_case()
-def wipe_after_recover():
-    """node7 is down during `recover`, and is the first host to reach the empty store."""
-    cluster = lose_majority(7)
-    cluster.stop_nodes("node7")
-    time.sleep(6)
-    cluster.retry_cli("volume recover disk --yes")
-    cluster.write_block("node1", "new")
-    time.sleep(15)
-    wipe_etcd(cluster)
-    names = ("node1", "node4", "node5", "node6")
-    cluster.stop_nodes(*names, "node7")
-    cluster.start_etcd()
-    cluster.start_nodes("node7")
-    time.sleep(3)
-    cluster.start_nodes(*names)
-    time.sleep(45)
-    check_old_volume_is_refused(cluster)
-
-
-@register_case()
-def recover_and_delete_before_upgrade():
-    """No record shows the recovery, and the old volume's tombstone is that of a deletion."""
-    cluster = lose_majority(program="QVOL_OLD")
-    time.sleep(6)
-    cluster.retry_cli("volume recover disk --yes")
-    time.sleep(15)
-    cluster.retry_cli("volume delete disk")
-    cluster.upgrade_nodes("node1", "node4", "node5", "node6")
-    # node1 knows of the deletion, so it must stop with the new volume.
-    cluster.retry_cli("volume create disk --size 1GiB --nodes node1,node4,node5")
-    cluster.write_block("node1", "new")
-    assert wait_until(lambda: "migrated-tombstones" in read_store(), 40, 1)
-    time.sleep(3)
-    check_old_volume_is_refused(cluster)
+    require_condition(lambda: "repaired" in read_store(), 60, "the repair", 1)
+    assert f"catalog/volumes/{new_name}" in read_store()
+    result = cluster.try_cli("volume create disk --size 1GiB")
+    check_promise(
+        "already exists" in result.text,
+        f"a create of the old name says {result.text!r}",
+    )

@@ -130,16 +130,22 @@ def full_etcd():
 
 @register_case()
 def leftover_of_recovered_volume():
+    """The old volume's alert ends with its deletion, although a copy of it returns."""
     cluster = DevCluster(5)
-    cluster.create_volume(nodes=["node3", "node4", "node5"])
+    old_id = cluster.create_volume(nodes=["node3", "node4", "node5"])
     cluster.kill_nodes("node4", "node5")
-    cluster.retry_cli("volume recover disk --yes")
+    name = cluster.recover_volume()
+    cluster.run_cli(f"volume delete disk --id {old_id} --without-majority")
     time.sleep(15)
     cluster.start_nodes("node4")
     time.sleep(45)
     cluster.wait_until_healthy()
     series = list_exceeded_series(
-        cluster, {'qvol_volume_unavailable_seconds{volume="disk"}': 10}
+        cluster,
+        {
+            f'qvol_volume_unavailable_seconds{{volume="{it}"}}': 10
+            for it in ("disk", name)
+        },
     )
     check_promise(
         not series, f"for the healthy volume, the critical series are {series}"

@@ -80,7 +80,7 @@ def move_of_three_data_directories():
     label = cluster.try_read_label("node1", timeout=10)
     recovered_label = None
     if label == "timeout":
-        cluster.try_cli("volume recover disk --from host3 --yes")
+        cluster.try_recover_volume("--from host3")
         recovered_label = cluster.try_read_label("node1", timeout=5)
     check_promise(
         label == "new",

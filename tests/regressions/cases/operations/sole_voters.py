@@ -10,7 +10,7 @@ def alert_for_recovered_volume():
     cluster.create_volume()
     old_id = cluster.show_volume()["id"]
     cluster.kill_nodes("node2", "node3")
-    cluster.retry_cli("volume recover disk --yes")
+    name = cluster.recover_volume()
 
     def is_recovered():
         volume = cluster.show_volume()
@@ -18,7 +18,7 @@ def alert_for_recovered_volume():
 
     def has_alert_series():
         text = cluster.call_api("GET", "/metrics", via="node1")[1].decode()
-        prefix = 'qvol_volume_unavailable_seconds{volume="disk"}'
+        prefix = f'qvol_volume_unavailable_seconds{{volume="{name}"}}'
         lines = (line for line in text.splitlines() if line.startswith(prefix))
         return any(float(line.split()[1]) > 10 for line in lines)
 

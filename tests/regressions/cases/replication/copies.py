@@ -1,6 +1,5 @@
 """No step of an operator makes a volume's last good copies unreachable, or leaves it with too few."""
 
-import json
 import signal
 import time
 from pathlib import Path
@@ -16,7 +15,7 @@ from harness.verdicts import check_promise, register_case, require_condition
 def write_after_recover():
     """The guest starts when `recover` returns. The source's host then dies."""
     cluster = recover_volume()
-    cluster.connect_client("node1", "disk@guest", 60).write(
+    cluster.connect_client("node1", f"{cluster.volume_name}@guest", 60).write(
         0, build_blocks("new", range(1024))
     )
     cluster.kill_nodes("node1")
@@ -30,7 +29,7 @@ def write_after_recover():
 @register_case()
 def second_voter_dies_after_recover():
     cluster = recover_volume()
-    guest = cluster.connect_client("node1", "disk@guest")
+    guest = cluster.connect_client("node1", f"{cluster.volume_name}@guest")
 
     def find_second_voter():
         return next(
@@ -60,7 +59,7 @@ def recover_volume():
     time.sleep(1)
     cluster.kill_nodes("node2", "node3")
     time.sleep(6)
-    cluster.retry_cli("volume recover disk --yes")
+    cluster.recover_volume()
     return cluster
 
 
@@ -136,13 +135,11 @@ def diverged_copy_beside_its_replacement():
     cluster = DevCluster()
     create_diverged_copy(cluster)
     cluster.wait_until_healthy()
-    result = cluster.try_cli("volume recover disk --from node1 --yes --json")
+    result = cluster.try_recover_volume("--from node1")
     check_promise(
         result.returncode == 0, f"the runbook's `recover` says {result.text!r}"
     )
-    label = cluster.try_read_label(
-        "node1", f"disk:{json.loads(result.stdout)['new_volume_id']}"
-    )
+    label = cluster.try_read_label("node1")
     check_promise(label == "new", f"the recovered volume gave {label!r}")
 
 

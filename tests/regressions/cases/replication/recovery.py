@@ -1,4 +1,4 @@
-"""A recovered volume fences the old writer, keeps its settings, and repairs later damage."""
+"""A recovered volume is out of the old writer's reach, keeps its settings, and repairs later damage."""
 
 import os
 import time
@@ -26,16 +26,16 @@ def recover_from_stale_copy():
     time.sleep(15)
     cluster.start_nodes("node2")
     cluster.retry_cli("volume recover disk --dry-run")
-    cluster.run_cli("volume recover disk --yes")
+    cluster.recover_volume()
     volume = cluster.show_volume()
     client.close()
     actual = (
-        cluster.try_write_block("node1", "disk@guest"),
+        cluster.try_write_block("node1", "disk@guest", 15),
         volume["size_bytes"],
         volume["limits"].get("iops"),
     )
     check_promise(
-        actual == ("EPERM", 128 * MIB, 500),
+        actual == ("timeout", 128 * MIB, 500),
         f"the old writer's write, the size and the limit are {actual}",
     )
 
@@ -62,11 +62,11 @@ def bad_metadata_after_recover():
     cluster.kill_nodes("node1", "node2", "node3")
     os.truncate(cluster.nodes["node1"].mapped_directory / "wal", 0)
     cluster.start_nodes("node1")
-    cluster.retry_cli("volume recover disk --from node1 --yes")
+    cluster.recover_volume("--from node1")
     assert count_bad_reads() == 0
     time.sleep(15)  # An idle node drops its caches after 10 s.
     cluster.corrupt_leaf("node1")
-    cluster.try_cli("volume scrub disk")
+    cluster.try_cli(f"volume scrub {cluster.volume_name}")
     time.sleep(30)
     bad_count = count_bad_reads()
     check_promise(
@@ -87,10 +87,13 @@ def recover_after_writer_behind_frontend():
     client.write_block(0)
     cluster.kill_nodes("node3", "node4")
     cluster.start_nodes("node2")
-    cluster.retry_cli("volume recover disk --yes")
+    cluster.recover_volume()
     client.close()
-    outcome = NbdClient(path, "disk@guest", 60).try_write_block(0)
-    check_promise(outcome == "EPERM", f"the old writer's write gave {outcome}")
+    try:
+        outcome = NbdClient(path, "disk@guest", 20).try_write_block(0)
+    except TimeoutError:
+        outcome = "timeout"
+    check_promise(outcome == "timeout", f"the old writer's write gave {outcome}")
 
 
 @register_case("first_sector", "last_sector")
@@ -108,7 +111,7 @@ def recover_from_unnoticed_bad_table(location):
     cluster.kill_nodes("node2", "node3")
     cluster.start_nodes("node1")
     time.sleep(3)
-    result = cluster.try_cli("volume recover disk --yes", timeout=150)
+    result = cluster.try_recover_volume(timeout=150)
     outcome = cluster.try_read_label("node1", timeout=15, index=4000)
     check_promise(
         result.returncode == 0 and outcome == "data",
@@ -127,7 +130,7 @@ def recover_without_room_for_a_copy():
     time.sleep(4)
     cluster.kill_nodes("node2", "node3")
     cluster.retry_cli("volume recover disk --dry-run")
-    result = cluster.try_cli("volume recover disk --yes", timeout=60)
+    result = cluster.try_recover_volume(timeout=60)
     check_promise(
         "Its writes block" in result.text,
         f"after at most 60 s, `recover` says {result.text[-300:]!r}",
@@ -150,7 +153,7 @@ def old_table_after_recovery(variant):
     old_content = read_file(path)
     store_block(1)
     cluster.kill_nodes("node2", "node3")
-    cluster.retry_cli("volume recover disk --yes")
+    cluster.recover_volume()
     cluster.find_block("node4", index=1)
     if variant == "page":
         store_block(5000)

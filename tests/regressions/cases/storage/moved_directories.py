@@ -106,7 +106,7 @@ def interrupted_move():
     recovered_label = None
     if label == "timeout":
         cluster.try_cli("status")
-        cluster.try_cli("volume recover disk --from node1 --yes")
+        cluster.try_recover_volume("--from node1")
         recovered_label = cluster.try_read_label("node1", timeout=5, index=index)
     check_promise(
         label == "new",
@@ -134,7 +134,7 @@ def majority_moves_under_running_nodes():
     cluster.start_nodes(*cluster.nodes)
     labels = [cluster.try_read_label("node1", timeout=5)]
     if labels == ["timeout"]:
-        cluster.retry_cli("volume recover disk --from node1 --yes")
+        cluster.recover_volume("--from node1")
         labels.append(cluster.try_read_label("node1"))
     check_promise(labels[-1] == "new", f"the block written as 'new' has {labels=}")
 

@@ -90,7 +90,7 @@ def table_error_on_last_copy(variant):
     cluster.restart_nodes("node1")
     if "INJECTED" not in read_log("strace"):
         raise Skipped("the write-back had finished before the crash")
-    cluster.retry_cli("volume recover disk --from node1 --yes")
+    cluster.recover_volume("--from node1")
     replies = cluster.connect_client().run_requests(
         (READ, index * BLOCK_SIZE, BLOCK_SIZE) for index in indexes
     )

@@ -62,6 +62,8 @@ def recover_from_unnoticed_table_defect(defect):
         120,
         "the end of `recover`",
     )
+    names = (volume["name"] for volume in cluster.query_json("volume list"))
+    (cluster.volume_name,) = (name for name in names if name != "disk")
     outcome = cluster.try_write_block("node4", timeout=15, index=2000)
     volume = cluster.show_volume()
     check_promise(
@@ -85,7 +87,7 @@ def table_defect_on_damaged_source_with_two_voters(defect):
     cluster.kill_nodes("node1", "node2", "node3")
     os.truncate(directory / "wal", 0)
     cluster.start_nodes("node1")
-    cluster.retry_cli("volume recover disk --from node1 --yes")
+    cluster.recover_volume("--from node1")
     cluster.find_block("node4", index=1)
     assert cluster.try_read_label("node1", index=1) == "data"
     time.sleep(4)
@@ -106,8 +108,8 @@ def table_defect_on_damaged_source_with_two_voters(defect):
         )
         return [it.errno or get_label(it.data) for it in replies]
 
-    labels = cluster.try_client("node1", "disk", 8, read_labels)
-    cluster.try_cli("volume show disk")
+    labels = cluster.try_client("node1", cluster.volume_name, 8, read_labels)
+    cluster.try_cli(f"volume show {cluster.volume_name}")
     check_promise(
         labels in ("timeout", ["data", "zeroes"] * 5),
         f"alternating reads of blocks 1 and 2 gave {labels}",
@@ -129,7 +131,7 @@ def recover_from_unnoticed_outdated_page(defect):
     if defect == "outdated":
         overwrite_file(*cluster.find_leaf("node1"), old_page)
     cluster.start_nodes("node1")
-    cluster.retry_cli("volume recover disk --yes")
+    cluster.recover_volume()
     label = cluster.try_read_label("node1", timeout=10, index=1)
     check_promise(
         label in ("data", "EIO"),
@@ -157,7 +159,7 @@ def second_defect_beside_unreadable_sector(defect):
     cluster.kill_nodes("node2", "node3")
     cluster.disks["node1"].add_bad_sectors(*cluster.find_leaf("node1"), 512)
     cluster.start_nodes("node1")
-    cluster.retry_cli("volume recover disk --yes")
+    cluster.recover_volume()
     require_condition(
         lambda: cluster.search_logs("node4 became a voter"), 90, "a second voter"
     )

@@ -43,10 +43,10 @@ def check_documented_repair(pattern, delay_seconds, is_pinned=False):
     label = cluster.try_read_label("node1", timeout=10, index=BLOCK_INDEX)
     recovered_label = None
     if label == "timeout":
-        cluster.try_cli("volume recover disk --yes")
+        cluster.try_recover_volume()
         recovered_label = cluster.try_read_label("node1", timeout=2, index=BLOCK_INDEX)
     if recovered_label == "timeout":
-        cluster.try_cli("volume recover disk --from node1 --yes")
+        cluster.try_recover_volume("--from node1")
         recovered_label = cluster.try_read_label("node1", timeout=5, index=BLOCK_INDEX)
     check_promise(
         label == "new" or (label == "old" and outcome != "done" and not is_pinned),

@@ -36,7 +36,7 @@ def write_after_recover(variant):
     cluster = create_upgraded_cluster(variant)
     cluster.kill_nodes("node2", "node3")
     cluster.retry_cli("volume recover disk --dry-run")
-    cluster.try_cli("volume recover disk --yes", timeout=10)
+    cluster.try_recover_volume(timeout=10)
     result = cluster.try_write_block("node1")
     cluster.try_cli("status")
     check_promise(result == "done", f"40 s after recover, a write gave {result!r}")

@@ -139,7 +139,7 @@ def recover_beside_old_reconciler():
     report = cluster.query_json(
         f"volume recover disk --id {old_id} --from {returning_host} --yes", via
     )
-    assert cluster.try_read_label(via, f"disk:{report['new_volume_id']}") == "new"
+    assert cluster.try_read_label(via, report["new_name"]) == "new"
 
 
 @register_case(timeout=300, core_count=2)

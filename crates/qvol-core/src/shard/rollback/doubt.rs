@@ -38,10 +38,6 @@ impl Doubt {
         !matches!(self.origin, Origin::Created)
     }
 
-    pub fn is_recovered_promise(&self, promised: Epoch) -> bool {
-        matches!(self.origin, Origin::Recovered(epoch) if epoch == promised)
-    }
-
     /// The replica is complete under `promised`. Returns whether the volume has thereby continued,
     /// for the first time, from what this process recovered.
     pub fn record_completeness(&mut self, promised: Epoch) -> bool {

@@ -13,7 +13,7 @@ pub struct DeleteArgs {
     /// Fence its writer, and delete it even if a client has it open
     #[arg(long)]
     force: bool,
-    /// For a volume whose majority is gone for good: delete the copies that answer, and free the name
+    /// For a volume whose majority is gone for good: delete the copies that answer, and hide it. Its name stays reserved
     #[arg(long, requires = "id")]
     without_majority: bool,
 }
@@ -42,6 +42,9 @@ impl DeleteArgs {
                 join_names(&plan.lost_nodes)
             );
         }
+        text += &format!(
+            "\nThe name stays reserved. `qvol volume delete {name}` frees it once its hosts answer."
+        );
         report["lost_nodes"] = plan.lost_nodes.into();
         output.print_report(&report, |_| text)
     }

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use qvol_admin::{Bus, Client, Endpoint, GuestDisk, GuestExport};
+use qvol_core::NameKind;
 use qvol_transport::credentials::Role;
 
 use crate::config::Config;
@@ -79,10 +80,11 @@ impl DiskArgs {
     /// Warns on standard error if the options in `format` cannot reconnect.
     pub fn build_options(
         &self,
+        client: &Client,
         export: GuestExport,
         endpoint: Endpoint,
         format: Option<GuestFormat>,
-    ) -> DiskOptions {
+    ) -> anyhow::Result<DiskOptions> {
         let (bus, default_target) = match self.bus {
             BusArgument::Virtio => (Bus::Virtio, "vda"),
             BusArgument::Scsi => (Bus::Scsi, "sda"),
@@ -96,13 +98,14 @@ impl DiskArgs {
             );
         }
         let target = self.target.as_deref().unwrap_or(default_target);
-        let disk = GuestDisk { export, endpoint, bus };
-        DiskOptions {
+        let original_name = read_original_name(client, &export)?;
+        let disk = GuestDisk { export, original_name, endpoint, bus };
+        Ok(DiskOptions {
             qemu_arguments: disk.list_qemu_arguments(),
             libvirt_xml: disk.format_libvirt_xml(target, has_reconnect),
             qemu_command_line: disk.format_qemu_command_line(),
             guest_export: disk.export,
-        }
+        })
     }
 
     pub fn find_endpoint(&self, config: &Config, client: &Client) -> anyhow::Result<Endpoint> {
@@ -123,6 +126,16 @@ impl DiskArgs {
                 format!("{node} has no TCP listener for NBD; set `nbd_listen` in its config")
             })
     }
+}
+
+/// Asks only about a recovered volume, because a host that is down delays the answer.
+fn read_original_name(client: &Client, export: &GuestExport) -> anyhow::Result<Option<String>> {
+    let name = &export.volume_name;
+    if NameKind::Recovered.format_name(name, export.volume_id) != *name {
+        return Ok(None);
+    }
+    let volume = client.get_selected_volume(&export.to_selector());
+    Ok(volume.with_context(|| format!("cannot print the options of {export}"))?.original_name)
 }
 
 fn format_absolute_path(path: &Path) -> anyhow::Result<String> {

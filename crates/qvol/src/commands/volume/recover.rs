@@ -56,7 +56,7 @@ impl RecoverArgs {
         }
         let report =
             client.recover_volume(name, &plan).map_err(|error| describe_failure(name, &error))?;
-        let selector = VolumeSelector { name: name.clone(), id: Some(plan.new_volume_id) };
+        let selector = VolumeSelector { name: plan.new_name.clone(), id: Some(plan.new_volume_id) };
         let next_step = match wait_for_voters(client, &selector, self.allow_single_copy)? {
             REPLICA_COUNT.. => "It has three replicas.\nStart",
             1 if !self.allow_single_copy => {
@@ -68,11 +68,10 @@ impl RecoverArgs {
         };
         output.print_report(&report, |_| {
             format!(
-                "recovered {name} from {} as volume {}. {next_step} its guest with new options from \
-                 `qvol volume uri`, and check its \
-                 file system.\nThe old volume's other copies stay until `qvol volume delete {name} \
-                 --id {} --without-majority`.",
-                plan.survivor, plan.new_volume_id, plan.volume_id
+                "recovered {name} from {} as {selector}. {next_step} its guest with the options \
+                 from `qvol volume uri {}`, and check its file system.\n{name} stays unavailable, \
+                 with its other copies, until `qvol volume delete {name} --id {} --without-majority`.",
+                plan.survivor, plan.new_name, plan.volume_id
             )
         })
     }
@@ -94,7 +93,7 @@ fn wait_for_voters(
         let Some(volume) = volume.filter(|volume| volume.controller.is_some()) else {
             ensure!(
                 served_at.elapsed() < CONTROLLER_TIMEOUT,
-                "{name} was recovered, but does not serve; see `qvol volume show {name}`"
+                "{name} was created, but does not serve; see `qvol volume show {name}`"
             );
             return Ok(None);
         };
@@ -140,7 +139,7 @@ fn confirm_recovery(name: &str) -> anyhow::Result<()> {
 }
 
 fn format_plan(name: &str, plan: &RecoveryPlan) -> String {
-    let RecoveryPlan { survivor, complete_index, volume_id, .. } = plan;
+    let RecoveryPlan { survivor, complete_index, volume_id, new_name, .. } = plan;
     let rows = plan.copies.iter().map(|copy| {
         [
             copy.node.clone(),
@@ -153,7 +152,7 @@ fn format_plan(name: &str, plan: &RecoveryPlan) -> String {
     });
     let mut text = format!(
         "The copies of {name} (id {volume_id}):\n{}\n\
-         Recovery makes the replica on {survivor} a new volume called {name}, and deletes nothing.\n\
+         Recovery makes the replica on {survivor} a new volume called {new_name}, and deletes nothing.\n\
          - It is complete through write {complete_index}. Later acknowledged writes may be lost.\n",
         format_table(["HOST", "PROMISE", "COMPLETE", "COMMITTED", "LAST", "CONDITION"], rows)
     );
@@ -176,7 +175,7 @@ fn format_plan(name: &str, plan: &RecoveryPlan) -> String {
     if !plan.lost_nodes.is_empty() {
         text += &format!(
             "- No answer from {}. If they can return with their disks, start them instead: that \
-             loses nothing. If they return later, two volumes have this name.\n",
+             loses nothing. If they return later, {name} serves again beside the new volume.\n",
             join_names(&plan.lost_nodes)
         );
     }

@@ -76,7 +76,7 @@ impl UriArgs {
         };
         let report = UriReport {
             uri: endpoint.format_uri(&tool_export),
-            options: self.disk.build_options(export, endpoint, format),
+            options: self.disk.build_options(client, export, endpoint, format)?,
         };
         output.print_report(&report, |report| match format {
             Some(format) => report.options.format_text(format),

@@ -61,7 +61,7 @@ impl HandoverArgs {
         let volume = output.json.then(|| client.get_selected_volume(&export.to_selector()));
         let report = HandoverReport {
             volume: volume.transpose().with_context(|| format!("handed over to {export}"))?,
-            options: self.disk.build_options(export, endpoint, Some(self.format)),
+            options: self.disk.build_options(client, export, endpoint, Some(self.format))?,
         };
         output.print_report(&report, |report| report.options.format_text(self.format))
     }
@@ -147,7 +147,7 @@ impl MigrateArgs {
         if export == source {
             eprintln!("note: no guest runs as {source}, so its options are unchanged");
         }
-        let options = self.disk.build_options(export, endpoint, Some(self.format));
+        let options = self.disk.build_options(client, export, endpoint, Some(self.format))?;
         output.print_report(&options, |options| options.format_text(self.format))
     }
 }

@@ -1,0 +1,102 @@
+//! Reserves the name of a volume that was deleted without a majority, since its hosts may return and
+//! serve it. Only its own quorum, or evidence that it has no replica left, frees that name.
+
+use std::{rc::Rc, time::Duration};
+
+use futures::future::join_all;
+use qvol_core::{VolumeId, VolumeLocation};
+
+use super::{context::Context, deletion::write_tombstone, io::Failure};
+use crate::{
+    Guard, IntentError, OperationReply, OperationResult, StoreError, Transaction, records::*,
+};
+
+/// A volume that has a quorum has two replicas, so one silent host cannot hide it.
+const MAX_SILENT_HOST_COUNT: usize = 1;
+
+/// Flags the record of `name`, or writes a flagged one, and ends a create or delete of `volume` that
+/// waits. The record of another volume stays as it is.
+pub(super) async fn abandon_volume(
+    context: &Rc<Context>,
+    name: &str,
+    volume: VolumeId,
+) -> Result<(), StoreError> {
+    let (key, create_key) = (get_volume_key(name), get_create_key(name));
+    let (tombstone_key, delete_key) = (get_tombstone_key(volume), get_delete_key(volume));
+    let (_, [entry, tombstone, create, delete]) =
+        context.io.get_entries([&key, &tombstone_key, &create_key, &delete_key]).await?;
+    if tombstone.as_ref().is_some_and(is_deletion) {
+        return Ok(());
+    }
+    let mut writes = Vec::from_iter(delete.map(|_| (delete_key, None)));
+    let mut guards = vec![Guard::Equals(tombstone_key, tombstone.and_then(|it| it.value))];
+    let mut nodes = Vec::new();
+    if let Some(create) = create
+        && let Some(Intent {
+            action: Action::Create { placement: Some((id, members)), .. }, ..
+        }) = decode(&create)
+        && id == volume
+    {
+        nodes.extend(members.iter().map(|member| member.node));
+        guards.push(Guard::Equals(create.key, create.value));
+        writes.push((create_key, None));
+    }
+    let record = entry.as_ref().and_then(decode);
+    let record = record.unwrap_or(VolumeRecord::from_location(VolumeLocation { volume, nodes }));
+    if record.volume == volume && !record.is_abandoned {
+        writes.push((key.clone(), Some(encode(&VolumeRecord { is_abandoned: true, ..record }))));
+    }
+    if writes.is_empty() {
+        return Ok(());
+    }
+    guards.push(Guard::Equals(key, entry.and_then(|entry| entry.value)));
+    context.committer.commit(Transaction { guards, writes }).await
+}
+
+/// Reserves again each name that this node's cache reserves, in case the store was wiped or restored.
+pub(super) async fn restore_abandonments(context: &Rc<Context>) -> Result<(), Failure> {
+    for (volume, name) in context.io.get_local_catalog().await?.abandoned_volumes.iter() {
+        abandon_volume(context, name, *volume).await?;
+    }
+    Ok(())
+}
+
+/// Frees `name` if the abandoned volume of `record` is gone.
+pub(super) async fn release_name(
+    context: &Rc<Context>,
+    name: &str,
+    record: &VolumeRecord,
+) -> Result<OperationResult, Failure> {
+    if !is_gone(context, &record.get_location()).await? {
+        return Ok(Err(IntentError::Refused(format!(
+            "the name {name} stays reserved for volume {}, because a host has a replica of it or \
+             does not answer: see `qvol status`",
+            record.volume
+        ))));
+    }
+    write_tombstone(context, record.volume, name).await?;
+    Ok(Ok(OperationReply::Done))
+}
+
+/// Whether no host has a replica of the volume. Each of its known hosts must answer, and nearly all
+/// others too, because the catalog may have missed its moves.
+pub(super) async fn is_gone(
+    context: &Rc<Context>,
+    location: &VolumeLocation,
+) -> Result<bool, Failure> {
+    let ask_host = async |node| {
+        let status = context.io.get_host_status(node).await.ok()?;
+        Some(status.replicas.iter().any(|held| held.volume == location.volume))
+    };
+    // The known hosts first: a waiting delete repeats this, and they usually decide it.
+    context.surveyor.survey_hosts(Duration::from_secs(10)).await?;
+    let mut nodes = location.nodes.clone();
+    nodes.extend(context.surveyor.state.borrow().volumes.list_nodes(location.volume));
+    if join_all(nodes.into_iter().map(ask_host)).await.iter().any(|it| *it != Some(false)) {
+        return Ok(false);
+    }
+    let hosts = context.io.get_local_catalog().await?.hosts;
+    let answers = join_all(hosts.keys().copied().map(ask_host)).await;
+    let silent_count = answers.iter().filter(|answer| answer.is_none()).count();
+    Ok(silent_count <= MAX_SILENT_HOST_COUNT && !answers.contains(&Some(true)))
+}

@@ -1,0 +1,114 @@
+//! Rewrites the keys of format versions 1 and 2. Each repair runs this, since raising the version
+//! starts one, and so does the restore of an old backup.
+//!
+//! Those versions freed the name of a volume that had no majority, and kept separate lists of such
+//! volumes. Each now gets its name back or, if that is taken, becomes a duplicate in its record.
+
+use std::rc::Rc;
+
+use futures::future::try_join4;
+use qvol_core::{VolumeId, VolumeLocation};
+use serde::Deserialize;
+
+use super::{context::Context, follow::MAX_DUPLICATE_COUNT, sync::PAGE_SIZE};
+use crate::{Entry, Guard, StoreError, Transaction, records::*};
+
+/// The name of each volume that was deleted without a majority, by volume id.
+const ABANDONED_PREFIX: &str = "catalog/abandoned/";
+/// By volume name, the other volumes that its last removed record listed.
+const RIVALS_PREFIX: &str = "rivals/";
+const MIGRATED_TOMBSTONES_KEY: &str = "migrated-tombstones";
+
+/// A value under [`DELETED_PREFIX`] for a volume that was deleted without a majority.
+#[derive(Deserialize)]
+struct AbandonmentTombstone {
+    name: String,
+}
+
+/// One key of an earlier format, and the volumes of `name` that it lists.
+struct LegacyEntry {
+    entry: Entry,
+    name: String,
+    locations: Vec<VolumeLocation>,
+    is_abandoned: bool,
+}
+
+fn parse_abandonment(entry: Entry, prefix: &str, name: String) -> Option<LegacyEntry> {
+    let volume: VolumeId = entry.key[prefix.len()..].parse().ok()?;
+    let locations = vec![VolumeLocation { volume, nodes: Vec::new() }];
+    Some(LegacyEntry { entry, name, locations, is_abandoned: true })
+}
+
+async fn list_legacy_entries(
+    context: &Context,
+    prefix: &str,
+    parse: impl Fn(Entry) -> Option<LegacyEntry>,
+) -> Result<Vec<LegacyEntry>, StoreError> {
+    let mut entries = Vec::new();
+    context.io.list_entries(prefix, PAGE_SIZE, |entry| entries.extend(parse(entry))).await?;
+    Ok(entries)
+}
+
+pub(super) async fn migrate_store(context: &Rc<Context>) -> Result<(), StoreError> {
+    // All at once, because the first creates of a new cluster wait for its repair.
+    let (tombstones, abandonments, rivals, marker) = try_join4(
+        list_legacy_entries(context, DELETED_PREFIX, |entry| {
+            let name = decode::<AbandonmentTombstone>(&entry)?.name;
+            parse_abandonment(entry, DELETED_PREFIX, name)
+        }),
+        list_legacy_entries(context, ABANDONED_PREFIX, |entry| {
+            let name = decode(&entry)?;
+            parse_abandonment(entry, ABANDONED_PREFIX, name)
+        }),
+        list_legacy_entries(context, RIVALS_PREFIX, |entry| {
+            let name = entry.key[RIVALS_PREFIX.len()..].to_owned();
+            let locations = decode(&entry).unwrap_or_default();
+            Some(LegacyEntry { entry, name, locations, is_abandoned: false })
+        }),
+        context.io.get_entry(MIGRATED_TOMBSTONES_KEY),
+    )
+    .await?;
+    let legacy_entries = [tombstones, abandonments, rivals].into_iter().flatten();
+    for LegacyEntry { entry, name, locations, is_abandoned } in legacy_entries {
+        for location in locations {
+            add_volume(context, &name, location, is_abandoned).await?;
+        }
+        let guards = vec![Guard::Equals(entry.key.clone(), entry.value)];
+        context.committer.commit(Transaction { guards, writes: vec![(entry.key, None)] }).await?;
+    }
+    if marker.is_some() {
+        let writes = vec![(MIGRATED_TOMBSTONES_KEY.into(), None)];
+        context.committer.commit(Transaction { guards: Vec::new(), writes }).await?;
+    }
+    Ok(())
+}
+
+/// Makes the record of `name` mention the volume at `location`, unless that is deleted.
+async fn add_volume(
+    context: &Rc<Context>,
+    name: &str,
+    location: VolumeLocation,
+    is_abandoned: bool,
+) -> Result<(), StoreError> {
+    let (key, volume) = (get_volume_key(name), location.volume);
+    let (_, [entry, tombstone]) =
+        context.io.get_entries([&key, &get_tombstone_key(volume)]).await?;
+    if tombstone.as_ref().is_some_and(is_deletion) {
+        return Ok(());
+    }
+    let record = match entry.as_ref().and_then(decode::<VolumeRecord>) {
+        None => VolumeRecord { is_abandoned, ..VolumeRecord::from_location(location) },
+        Some(mut record) => {
+            let is_known =
+                record.volume == volume || record.duplicates.iter().any(|it| it.volume == volume);
+            if is_known || record.duplicates.len() >= MAX_DUPLICATE_COUNT {
+                return Ok(());
+            }
+            record.duplicates.push(location);
+            record
+        }
+    };
+    let guards = vec![Guard::Equals(key.clone(), entry.and_then(|entry| entry.value))];
+    let writes = vec![(key, Some(encode(&record)))];
+    context.committer.commit(Transaction { guards, writes }).await
+}

@@ -1,0 +1,155 @@
+"""Earlier releases reused names. After the upgrade, status says how to end each conflict."""
+
+import re
+import time
+
+from cases.naming.recovered_names import lose_majority, read_labels
+from harness.deployment import Deployment, read_store
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
+
+RUNNING_HOSTS = ("node1", "node4", "node5", "node6")
+
+
+def upgrade_cluster(cluster, names=RUNNING_HOSTS):
+    cluster.stop_nodes(*names)
+    cluster.upgrade_nodes(*names)
+
+    def is_migrated():
+        store = read_store()
+        return '"format_version":3' in store["identity"] and "repaired" in store
+
+    require_condition(is_migrated, 60, "the migration of the store", 1)
+    time.sleep(3)
+
+
+def reuse_name(method, program="QVOL_0_2_0"):
+    """Returns the upgraded cluster and the old id. The old volume's majority is down."""
+    cluster = lose_majority(program=program)
+    old_id = cluster.show_volume()["id"]
+    if method == "recover":
+        cluster.retry_cli("volume recover disk --yes")
+    else:
+        cluster.retry_cli(f"volume delete disk --id {old_id} --without-majority")
+        cluster.create_volume(nodes=RUNNING_HOSTS[:3])
+    cluster.write_block("node1", "new")
+    cluster.wait_until_healthy()
+    time.sleep(15)
+    upgrade_cluster(cluster)
+    check_name(cluster, "new")
+    return cluster, old_id
+
+
+def check_name(cluster, expected):
+    labels = read_labels(cluster, "disk", 30)
+    check_promise(set(labels.values()) == {expected}, f"the plain name gave {labels}")
+
+
+def check_name_is_refused(cluster):
+    labels = read_labels(cluster, "disk", 30)
+    is_refused = all("several volumes" in label for label in labels.values())
+    check_promise(is_refused, f"the plain name gave {labels}")
+
+
+def find_delete_command(cluster, kind, volume_id):
+    def search_status():
+        problems = cluster.query_json("status").get("problems", [])
+        text = " ".join(it["action"] for it in problems if it["kind"] == kind)
+        return re.search(f"`qvol (volume delete disk --id {volume_id}[^`]*)`", text)
+
+    match = wait_until(search_status, 20, 1)
+    check_promise(match, f"status has no {kind} with a command for {volume_id}")
+    return match[1]
+
+
+@register_case("recover", "abandon")
+def leftover_is_listed_and_deleted(method):
+    cluster, old_id = reuse_name(method)
+    cluster.start_nodes("node2")
+    command = find_delete_command(cluster, "leftover_volume", old_id)
+    check_name(cluster, "new")
+    cluster.retry_cli(command)
+    cluster.start_nodes("node3")
+    cluster.retry_cli(find_delete_command(cluster, "leftover_volume", old_id))
+    check_name(cluster, "new")
+    assert not cluster.list_problem_kinds()
+
+
+@register_case("recover", "abandon")
+def old_majority_returns(method):
+    """The name is refused whether or not the new volume and the store run."""
+    cluster, old_id = reuse_name(method)
+    new_hosts = cluster.list_replica_hosts()
+    cluster.start_nodes("node2", "node3")
+    command = find_delete_command(cluster, "name_conflict", old_id)
+    time.sleep(15)
+    check_name_is_refused(cluster)
+    cluster.etcd.kill()
+    cluster.kill_nodes(*new_hosts)
+    time.sleep(5)
+    check_name_is_refused(cluster)
+    cluster.start_etcd()
+    cluster.start_nodes(*new_hosts)
+    cluster.retry_cli(command)
+    check_name(cluster, "new")
+
+
+@register_case()
+def operator_keeps_old_volume():
+    """The kept volume opens without the store, and has alerts."""
+    cluster, _ = reuse_name("recover")
+    new_id = cluster.show_volume()["id"]
+    cluster.start_nodes("node2", "node3")
+    cluster.retry_cli(find_delete_command(cluster, "name_conflict", new_id))
+    check_name(cluster, "old")
+    cluster.wait_until_healthy()
+    time.sleep(15)
+    assert not cluster.list_problem_kinds()
+    cluster.etcd.kill()
+    cluster.stop_nodes(*cluster.nodes)
+    cluster.start_nodes("node2", "node3")
+    check_name(cluster, "old")
+    cluster.kill_nodes("node3")
+    series = b'qvol_volume_unavailable_seconds{volume="disk"}'
+    has_alert = wait_until(
+        lambda: series in cluster.call_api("GET", "/metrics", via="node2")[1], 20, 1
+    )
+    check_promise(has_alert, f"the kept volume has no majority, and {has_alert=}")
+
+
+@register_case()
+def recovery_by_first_release():
+    """Release 0.1.0 deleted the old volume on the hosts that answered."""
+    cluster, _ = reuse_name("recover", "QVOL_OLD")
+    cluster.start_nodes("node2", "node3")
+    labels = read_labels(cluster, "disk", 30)
+    check_promise("old" not in labels.values(), f"the plain name gave {labels}")
+
+
+@register_case()
+def name_that_was_freed_is_reserved():
+    cluster = lose_majority(program="QVOL_0_2_0")
+    old_id = cluster.show_volume()["id"]
+    cluster.retry_cli(f"volume delete disk --id {old_id} --without-majority")
+    upgrade_cluster(cluster)
+    result = cluster.try_cli("volume create disk --size 1GiB")
+    check_promise("reserved" in result.text, f"a create says {result.text!r}")
+
+
+@register_case()
+def chosen_name_with_id_suffix():
+    """Its name has the form that a create now refuses, and another id."""
+    cluster = Deployment(5, program="QVOL_0_2_0")
+    cluster.volume_name = "disk.r-0123456789abcdef"
+    cluster.create_volume(cluster.volume_name)
+    cluster.write_block("node1")
+    time.sleep(3)
+    upgrade_cluster(cluster, cluster.nodes)
+    cluster.run_cli(f"volume resize {cluster.volume_name} --size 2GiB")
+    labels = [cluster.try_read_label("node5")]
+    cluster.kill_nodes("node2", "node3")
+    new_name = cluster.recover_volume()
+    labels.append(cluster.try_read_label("node5"))
+    check_promise(
+        labels == ["data"] * 2 and new_name == f"disk.r-{cluster.show_volume()['id']}",
+        f"{labels=}, {new_name=}",
+    )

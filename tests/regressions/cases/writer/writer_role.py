@@ -338,6 +338,24 @@ def silent_guest_keeps_role(fault):
 
 
 @register_case()
+def outage_follows_unread_reply():
+    """An outage of 27 s starts 0.3 s after a read whose reply stays unread."""
+    cluster = start_cluster()
+    writer = NbdClient(cluster.get_tcp_address("node4"), "disk@vm")
+    writer.write(0, b"1" * 2 * MIB)
+    writer.send_request(READ, 0, 2 * MIB)
+    time.sleep(0.3)
+    set_firewall_rules(
+        f"ip saddr {get_host('node4')} ip daddr {get_host('node4')} drop"
+    )
+    time.sleep(27)
+    set_firewall_rules()
+    time.sleep(2)
+    outcome = writer.try_write_block(0)
+    check_promise(outcome == "done", f"the write after the outage gave {outcome!r}")
+
+
+@register_case()
 def guests_share_volume_until_one_writes():
     cluster = start_cluster()
     first, second = (

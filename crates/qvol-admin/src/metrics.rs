@@ -212,6 +212,14 @@ fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
         "role",
         clients.map(|it| (&*it.role, it.unix_time as f64)),
     )?;
+    let counts = host.tombstone_counts;
+    let tombstones = [("unsettled", counts.unsettled as f64), ("settled", counts.settled as f64)];
+    writer.write_gauges(
+        "tombstones",
+        "Tombstones of deleted and moved volumes on this host.",
+        "state",
+        tombstones,
+    )?;
     writer.write_gauges("replicas", "Replicas on this host.", "condition", conditions)?;
     #[rustfmt::skip]
     let gauges = [

@@ -70,6 +70,12 @@ pub enum HostCall {
     CommandReplica(ReplicaCommand),
     /// Tombstones a volume that the store knows to be deleted, and deletes its replicas here.
     TombstoneVolume(VolumeId),
+    /// Returns [`Reply::Deletions`]: a page of those whose tombstones here wait for the store.
+    ListUnrecordedDeletions {
+        first_volume: VolumeId,
+    },
+    /// Says that the store has neither the records nor the create intents of these deleted volumes.
+    ConfirmRecordedDeletions(Vec<VolumeId>),
     /// Lets the [`crate::ReplicaCondition::Copied`] replicas vote again, unless the host has started
     /// again since [`HostStatus::boot_number`] was read.
     DeclareCopyExact {
@@ -133,6 +139,8 @@ pub enum Reply {
     Volumes(Vec<VolumeStatus>),
     Outcome(CommandOutcome),
     Copies(Copies),
+    /// Volumes with their names, in id order.
+    Deletions(Vec<(VolumeId, String)>),
     Listing(StoredName),
 }
 

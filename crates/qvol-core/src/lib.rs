@@ -96,7 +96,7 @@ pub use shard::{RecordError, Shard, ShardOptions, VersionList};
 pub use status::{
     AttachmentStatus, CertificateExpiry, ClosedListener, Counters, HostStatus, IncompatiblePeer,
     MemberState, MemberStatus, ReplicaCondition, ReplicaStatus, ResyncStatus, ShardState,
-    VolumeState, VolumeStatus,
+    TombstoneCounts, VolumeState, VolumeStatus,
 };
 pub use storage::{
     DiskSpace, Priority, Progress, Query, QueryResult, REQUEST_COST, RecordKey, Storage,

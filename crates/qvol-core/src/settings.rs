@@ -22,6 +22,8 @@ pub struct Settings {
     /// Bytes a second that the scrubber verifies on each host. 0 turns it off.
     pub scrub_rate: ByteSize,
     pub resync: ResyncLimits,
+    /// A disk forgets its oldest settled tombstones beyond this many. Only tests change it.
+    pub max_settled_tombstone_count: usize,
 }
 
 impl Default for Settings {
@@ -34,6 +36,7 @@ impl Default for Settings {
             busy_poll: true,
             scrub_rate: ByteSize::mib(4),
             resync: ResyncLimits::default(),
+            max_settled_tombstone_count: 2048,
         }
     }
 }

@@ -26,8 +26,9 @@ pub struct HostStatus {
     pub volumes: Vec<VolumeStatus>,
     pub replicas: Vec<ReplicaStatus>,
     pub attachments: Vec<AttachmentStatus>,
-    /// Volumes that this node knows to be deleted or superseded by a recovery.
+    /// The deleted volumes that have a tombstone here. Old ones are forgotten.
     pub deleted_volumes: Vec<VolumeId>,
+    pub tombstone_counts: TombstoneCounts,
     pub resync_limits: ResyncLimits,
     /// So many peers are down, or were within `replace_delay`, that absence starts no replacement.
     pub is_replacement_suspended: bool,
@@ -64,6 +65,18 @@ pub struct IncompatiblePeer {
     pub is_host: bool,
     /// The newest that it speaks.
     pub wire_version: u8,
+}
+
+/// Of deletions and of moves.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, derive_more::Add,
+)]
+pub struct TombstoneCounts {
+    /// These wait for another replica's host, or for the store.
+    pub unsettled: u64,
+    pub settled: u64,
+    /// The disks that keep no more settled tombstones. No other has forgotten one.
+    pub disks_at_limit: u64,
 }
 
 /// A certificate of a host, or of one of its connected clients.

@@ -37,6 +37,8 @@ pub(crate) const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 pub(crate) const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);
 /// Links are reliable while they last, so a retransmission of bulk data is rarely useful sooner.
 pub(crate) const RETRANSMIT_INTERVAL: Duration = from_millis(500);
+/// A shard that has not confirmed the deletion of a replica is asked again at least this often.
+pub(crate) const MAX_ABSENCE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Returns the interval of a thread's ticks.
 pub(crate) fn get_tick_interval(is_overloaded: bool) -> Duration {

@@ -86,6 +86,9 @@ impl<S: Storage> Node<S> {
             Message::FromReplica(_, reply) if reply.is_scan() => {
                 self.shard.handle_message(shard, message)
             }
+            Message::CheckReplicas(_) | Message::ReplicasAbsent(_) => {
+                self.shard.handle_message(shard, message)
+            }
             Message::FromReplica(..) => self.gateway.handle_message(shard, message),
             Message::CallReply { result: Ok(Reply::Copies(_)), .. } => {
                 self.shard.handle_message(gateway, message.clone());

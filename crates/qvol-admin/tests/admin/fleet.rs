@@ -63,6 +63,7 @@ impl Fleet {
                 replicas: Vec::new(),
                 attachments: Vec::new(),
                 deleted_volumes: Vec::new(),
+                tombstone_counts: Default::default(),
                 resync_limits: ResyncLimits::default(),
                 is_replacement_suspended: false,
                 duplicate_peers: Vec::new(),

@@ -156,6 +156,9 @@ impl Gateway {
             }
             HostCall::ListBusyVolumes => Some(Reply::Volumes(self.list_busy_volumes())),
             HostCall::FindReplicas(name_hashes) => self.find_replicas(name_hashes),
+            HostCall::ListUnrecordedDeletions { first_volume } => {
+                Some(Reply::Deletions(self.shards.list_unrecorded_deletions(*first_volume)))
+            }
             HostCall::ListCopies(volume) => self.list_copies(*volume),
             HostCall::GetListing(name) => {
                 let volumes = &self.get_catalog().volumes;

@@ -54,6 +54,7 @@ impl Gateway {
             _ if !is_host => {}
 
             Message::ToReplica(..) | Message::GatewayUpdate(_) => {}
+            Message::CheckReplicas(_) | Message::ReplicasAbsent(_) => {}
             Message::WitnessReport(report) => {
                 report.positions.into_iter().for_each(|it| self.witnesses.record(from, it, false));
             }

@@ -83,6 +83,7 @@ impl Gateway {
                 .filter(|attachment| attachment.volume >= first_volume)
                 .collect(),
             deleted_volumes: self.shards.list_deleted_volumes(first_volume, MAX_PAGE_ID_COUNT + 1),
+            tombstone_counts: self.shards.count_tombstones(),
             resync_limits: first_disk.map_or(context.settings.resync, |disk| disk.resync_limits),
             is_replacement_suspended: context.is_replacement_suspended(),
             incidents: self.list_incidents(),

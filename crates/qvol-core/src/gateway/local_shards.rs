@@ -8,9 +8,9 @@ use std::{
 
 use crate::{
     DiskHeartbeat, Epoch, Incarnation, Location, MarkerState, NodeId, ReplicaId, ReplicaStatus,
-    ShardState, ShardUpdate, Slot, VolumeConfig, VolumeId,
+    ShardState, ShardUpdate, Slot, TombstoneCounts, VolumeConfig, VolumeId,
     context::Context,
-    protocol::updates::{DiskSummary, ReplicaSummary},
+    protocol::updates::{DiskSummary, ReplicaSummary, TombstoneSummary},
 };
 
 /// A shard whose disk is open.
@@ -25,6 +25,9 @@ struct ShardView {
     disk: DiskSummary,
     replicas: BTreeMap<ReplicaId, ReplicaSummary>,
     tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>,
+    /// Those of `tombstones` that wait for the store.
+    unrecorded_deletions: BTreeSet<VolumeId>,
+    tombstone_counts: TombstoneCounts,
     checked_witnesses: BTreeSet<NodeId>,
 }
 
@@ -48,6 +51,21 @@ impl ShardView {
 
     fn list_summaries(&self) -> impl Iterator<Item = &ReplicaSummary> {
         self.replicas.values()
+    }
+
+    fn apply_tombstones(&mut self, update: &ShardUpdate) {
+        self.tombstone_counts = update.tombstone_counts;
+        for volume in &update.forgotten_volumes {
+            self.tombstones.remove(volume);
+            self.unrecorded_deletions.remove(volume);
+        }
+        for TombstoneSummary { config, awaits_store } in &update.tombstones {
+            self.tombstones.insert(config.volume, config.clone());
+            match awaits_store {
+                true => self.unrecorded_deletions.insert(config.volume),
+                false => self.unrecorded_deletions.remove(&config.volume),
+            };
+        }
     }
 
     /// Returns whether an election has become due.
@@ -105,6 +123,8 @@ impl LocalShards {
                     disk: update.disk.clone(),
                     replicas,
                     tombstones: BTreeMap::new(),
+                    unrecorded_deletions: BTreeSet::new(),
+                    tombstone_counts: update.tombstone_counts,
                     checked_witnesses: BTreeSet::new(),
                 },
             );
@@ -123,7 +143,7 @@ impl LocalShards {
         for summary in &update.replicas {
             self.has_new_election |= view.apply_summary(summary.clone());
         }
-        view.tombstones.extend(update.tombstones.iter().map(|it| (it.volume, it.clone())));
+        view.apply_tombstones(update);
         view.checked_witnesses.extend(&update.checked_witnesses);
         if !update.has_next_page
             && let Some(view) = self.partial_views.remove(&slot)
@@ -275,6 +295,27 @@ impl LocalShards {
                 ..summary.status.clone()
             })
         })
+    }
+
+    pub fn count_tombstones(&self) -> TombstoneCounts {
+        self.list_views().fold(TombstoneCounts::default(), |sum, (_, it)| sum + it.tombstone_counts)
+    }
+
+    /// Returns a page of the deletions that wait for the store, from `first_volume` on, with their names.
+    pub fn list_unrecorded_deletions(&self, first_volume: VolumeId) -> Vec<(VolumeId, String)> {
+        const MAX_PAGE_LENGTH: usize = 256;
+        let deletions = self.list_views().flat_map(|(_, view)| {
+            let volumes = view.unrecorded_deletions.range(first_volume..).take(MAX_PAGE_LENGTH);
+            volumes.map(|volume| (*volume, view.tombstones[volume].name.clone()))
+        });
+        BTreeMap::from_iter(deletions).into_iter().take(MAX_PAGE_LENGTH).collect()
+    }
+
+    /// Returns the shards that wait for the store's record of one of `volumes`.
+    pub fn find_unrecorded_slots(&self, volumes: &[VolumeId]) -> BTreeSet<Slot> {
+        let is_waiting =
+            |view: &ShardView| volumes.iter().any(|it| view.unrecorded_deletions.contains(it));
+        self.list_views().filter(|(_, view)| is_waiting(view)).map(|(slot, _)| slot).collect()
     }
 
     /// Returns the first `max_count` volumes from `first_volume` on that have the tombstone of a deletion.

@@ -143,6 +143,7 @@ fn choose_slots(
         }
         HostCall::DiscardPendingReplica(volume) => find_pending(*volume),
         HostCall::TombstoneVolume(volume) => shards.find_slots(|it| it.status.volume == *volume),
+        HostCall::ConfirmRecordedDeletions(volumes) => shards.find_unrecorded_slots(volumes),
         HostCall::StartScrub(volume) => {
             shards.find_slots(|it| it.status.volume == *volume && it.is_intact)
         }

@@ -167,6 +167,11 @@ impl VolumeConfig {
         self.voters.iter().chain(incoming).chain(&self.learners).copied()
     }
 
+    /// Returns the members and the retained replicas.
+    pub(crate) fn list_replicas(&self) -> impl Iterator<Item = Member> + '_ {
+        self.get_members().chain(self.retained.iter().map(|retained| retained.member))
+    }
+
     /// Returns the nodes of the members and of the controller, with repeats.
     pub(crate) fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
         let controller = Some(self.version.epoch).filter(|epoch| *epoch != Epoch::default());

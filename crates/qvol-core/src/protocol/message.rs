@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BlockRun, BroadcastBatch, CallResult, CatalogCopy, ControllerMessage, Entry, Epoch,
     FrontendMessage, GatewayUpdate, Heartbeat, HostCall, IoReply, Location, Member, NameAnswer,
-    QueryResult, ReplicaAddress, ReplicaReply, ReplicaRequest, Reply, SearchResult, SearchTarget,
-    Segment, SessionAddress, ShardUpdate, StoredName, VolumeCall, VolumeConfig, VolumeId,
-    WitnessReport,
+    QueryResult, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, Reply, SearchResult,
+    SearchTarget, Segment, SessionAddress, ShardUpdate, StoredName, VolumeCall, VolumeConfig,
+    VolumeId, WitnessReport,
 };
 
 /// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
@@ -80,6 +80,11 @@ pub enum Message {
         token: u64,
         result: Result<Member, String>,
     },
+
+    /// One shard asks another which of these replicas it has deleted.
+    CheckReplicas(Vec<(VolumeId, ReplicaId)>),
+    /// The sending shard durably lacks these.
+    ReplicasAbsent(Vec<(VolumeId, ReplicaId)>),
 
     CallHost {
         token: u64,
@@ -189,6 +194,9 @@ impl Message {
                 .sum(),
             Self::ShardUpdate(update) => {
                 CONFIG_BYTES * (1 + update.replicas.len() + update.tombstones.len())
+            }
+            Self::CheckReplicas(replicas) | Self::ReplicasAbsent(replicas) => {
+                size_of_val(&**replicas)
             }
             Self::GatewayUpdate(update) => 128 * update.witnesses.len(),
             Self::Catalog(catalog) => 128 * catalog.hosts.len() + 64 * catalog.volumes.len(),

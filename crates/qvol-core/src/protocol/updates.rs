@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
     Counters, DiskPosition, DiskSpace, HostInfo, Incarnation, Incident, MarkerState, NodeId,
-    ReplicaId, ReplicaStatus, ResyncLimits, VolumeConfig, VolumeId,
+    ReplicaId, ReplicaStatus, ResyncLimits, TombstoneCounts, VolumeConfig, VolumeId,
 };
 
 /// What has changed in a shard since its previous update. It is sent at least once in each lease
@@ -23,7 +23,11 @@ pub struct ShardUpdate {
     /// A summary has no config if that is unchanged.
     pub(crate) replicas: Vec<ReplicaSummary>,
     pub(crate) deleted_replicas: Vec<ReplicaId>,
-    pub(crate) tombstones: Vec<Arc<VolumeConfig>>,
+    pub(crate) tombstones: Vec<TombstoneSummary>,
+    /// The shard no longer has their tombstones.
+    pub(crate) forgotten_volumes: Vec<VolumeId>,
+    /// May be a lease interval late.
+    pub(crate) tombstone_counts: TombstoneCounts,
     pub(crate) incidents: Vec<Incident>,
     /// The witness positions on the disk. Only in the whole state.
     pub(crate) witnesses: Vec<(NodeId, Vec<DiskPosition>)>,
@@ -55,11 +59,12 @@ impl ShardUpdate {
     }
 
     fn create_next_page(&self) -> Self {
-        let Self { incarnation, sequence, now, .. } = *self;
+        let Self { incarnation, sequence, now, tombstone_counts, .. } = *self;
         Self {
             incarnation,
             sequence: sequence + 1,
             now,
+            tombstone_counts,
             disk: self.disk.clone(),
             ..Self::default()
         }
@@ -92,6 +97,13 @@ pub(crate) struct ReplicaSummary {
     pub lease_expiry: Option<Duration>,
     /// The replica's host should try to take the volume over.
     pub is_election_due: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct TombstoneSummary {
+    pub config: Arc<VolumeConfig>,
+    /// The tombstone waits for [`crate::HostCall::ConfirmRecordedDeletions`].
+    pub awaits_store: bool,
 }
 
 /// What a shard needs of its gateway's state.

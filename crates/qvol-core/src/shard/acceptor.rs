@@ -381,7 +381,7 @@ impl Replica {
         if self.has_missed_rollback(disk, &config) {
             self.doubt.request_comparison();
         }
-        self.record.config = Some(config);
+        self.record.set_config(config);
         self.doubt.clear_contradiction();
         self.save(disk);
         self.restore_invariants(context, disk);

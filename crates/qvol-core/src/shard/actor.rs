@@ -4,6 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use super::{
     ReplicaSet,
+    absence_checks::{AbsenceChecks, answer_check},
     calls::Calls,
     context::{Context, LatencyKind, LatencySample},
     publisher::Publisher,
@@ -41,6 +42,7 @@ pub struct Shard<S> {
     set: ReplicaSet<S>,
     rollback_check: RollbackCheck,
     calls: Calls,
+    absence_checks: AbsenceChecks,
     publisher: Publisher,
     /// These leave before other messages, so that the gateway knows of a change before its reply.
     updates: VecDeque<ShardUpdate>,
@@ -65,6 +67,7 @@ impl<S: Storage> Shard<S> {
             set,
             rollback_check,
             calls: Calls::default(),
+            absence_checks: AbsenceChecks::default(),
             publisher: Publisher::default(),
             updates: VecDeque::new(),
             marker_state: MarkerState::default(),
@@ -141,6 +144,10 @@ impl<S: Storage> Shard<S> {
                 if location.is_committed && location.config.is_deleted {
                     context.incidents.remove_volume(location.config.volume);
                 }
+            }
+            Message::CheckReplicas(asked) => answer_check(context, disk, replicas, from, asked),
+            Message::ReplicasAbsent(absent) => {
+                self.absence_checks.handle_absences(disk, replicas, from, &absent);
             }
             Message::CallHost { token, call } => {
                 self.calls.answer_call(context, disk, replicas, scrubber, (from, token), call);
@@ -265,6 +272,8 @@ impl<S: Storage> Shard<S> {
             replicas.delete_expired_pending_replicas(disk, context.now);
             scrubber.request_rechecks(context, replicas);
         }
+        self.absence_checks.tick(context, replicas);
+        replicas.tombstones.forget_oldest(&mut disk.storage);
         self.calls.advance_commands(context, disk, replicas, uptime);
         self.release_requests();
     }

@@ -84,6 +84,7 @@ fn run_call(
         | HostCall::ListBusyVolumes
         | HostCall::FindReplicas(_)
         | HostCall::ListCopies(_)
+        | HostCall::ListUnrecordedDeletions { .. }
         | HostCall::GetListing(_)
         | HostCall::CommandReplica(_) => {
             return Err(CallError::NotFound);
@@ -101,6 +102,11 @@ fn run_call(
             replicas.delete_replicas(disk, |replica| replica.is_pending(volume));
         }
         HostCall::TombstoneVolume(volume) => replicas.record_volume_deletion(disk, volume),
+        HostCall::ConfirmRecordedDeletions(volumes) => {
+            for volume in volumes {
+                replicas.tombstones.confirm_store(&mut disk.storage, volume);
+            }
+        }
         HostCall::DeclareCopyExact { boot_number } => {
             replicas.declare_copy_exact(disk, boot_number)?
         }

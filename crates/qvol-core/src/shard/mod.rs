@@ -1,5 +1,6 @@
 //! The replica role: all replicas of one disk.
 
+mod absence_checks;
 mod acceptor;
 mod actor;
 mod calls;
@@ -16,6 +17,7 @@ mod replicas;
 mod rollback;
 mod space;
 mod startup;
+mod tombstones;
 
 use std::{collections::BTreeSet, time::Duration};
 

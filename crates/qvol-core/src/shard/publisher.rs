@@ -54,10 +54,7 @@ impl Publisher {
         let old_incidents = std::mem::replace(&mut self.incidents, context.incidents.list_all());
         let incidents = self.incidents.iter().filter(|it| !old_incidents.contains(it)).cloned();
         let incidents = Vec::from_iter(incidents);
-        let mut tombstones = replicas.take_new_tombstones();
-        if is_whole {
-            tombstones = replicas.list_tombstones().cloned().collect();
-        }
+        let (tombstones, forgotten_volumes) = replicas.tombstones.take_changes(is_whole);
         let deleted = self.replicas.extract_if(.., |id, _| replicas.get(id).is_none());
         let deleted_replicas = deleted.map(|(id, _)| id).collect();
         let checked = rollback_check.list_checked_peers();
@@ -73,12 +70,15 @@ impl Publisher {
             disk: summarize_disk(context, disk, marker, rollback_check.has_served()),
             deleted_replicas,
             tombstones,
+            forgotten_volumes,
+            tombstone_counts: replicas.tombstones.get_counts(),
             incidents,
         };
         let is_empty = self.disk.as_ref() == Some(&update.disk)
             && update.replicas.is_empty()
             && update.deleted_replicas.is_empty()
             && update.tombstones.is_empty()
+            && update.forgotten_volumes.is_empty()
             && update.incidents.is_empty()
             && update.checked_witnesses.is_empty()
             && update.witness_requests.is_empty();

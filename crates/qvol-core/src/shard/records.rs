@@ -6,9 +6,10 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use serde_json::from_slice;
 
+use super::tombstones::Tombstone;
 use crate::{
-    DiskHistory, DiskId, Epoch, LogIndex, RecordKey, ReplicaCondition, ReplicaId, ReplicaVersion,
-    ResyncLimits, Storage, VolumeConfig, VolumeId, WalIdentity, witness::Witnesses,
+    DiskHistory, DiskId, Epoch, LogIndex, Member, RecordKey, ReplicaCondition, ReplicaId,
+    ReplicaVersion, ResyncLimits, Storage, VolumeConfig, VolumeId, WalIdentity, witness::Witnesses,
 };
 
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
@@ -39,6 +40,9 @@ pub(super) struct ReplicaRecord {
     pub config: Option<Arc<VolumeConfig>>,
     pub condition: ReplicaCondition,
     pub resync_cursor: Option<ResyncCursor>,
+    /// The replicas that a later config has dropped, until their shards confirm their deletion.
+    #[serde(default)]
+    pub former_replicas: Vec<Member>,
     /// The space that is kept for the replica until it is a voter.
     #[serde(default)]
     pub required_bytes: u64,
@@ -67,12 +71,24 @@ impl ReplicaRecord {
             config,
             condition: ReplicaCondition::Intact,
             resync_cursor: None,
+            former_replicas: Vec::new(),
             required_bytes: 0,
             corrupt_blocks: RangeSet::new(),
             recovery_index: 0,
             is_damaged_source: false,
             last_decided: None,
         }
+    }
+
+    /// Replaces the config, and remembers the replicas that only the old one has.
+    pub fn set_config(&mut self, config: Arc<VolumeConfig>) {
+        /// A forgotten replica that misses the volume's deletion too is left to the operator.
+        const MAX_FORMER_COUNT: usize = 64;
+        let former = &mut self.former_replicas;
+        former.extend(self.config.iter().flat_map(|old| old.list_replicas()));
+        former.retain(|it| !config.list_replicas().any(|current| current == *it));
+        former.drain(..former.len().saturating_sub(MAX_FORMER_COUNT));
+        self.config = Some(config);
     }
 }
 
@@ -105,7 +121,7 @@ pub(super) struct Records {
     pub node: Option<NodeRecord>,
     pub witnesses: Witnesses,
     pub replicas: BTreeMap<ReplicaId, ReplicaRecord>,
-    pub tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>,
+    pub tombstones: BTreeMap<VolumeId, Tombstone>,
 }
 
 impl Records {
@@ -123,7 +139,7 @@ impl Records {
             RecordKey::Witness(node) => self.witnesses.restore(node, from_slice(bytes)?),
             RecordKey::Replica(id) => drop(self.replicas.insert(id, from_slice(bytes)?)),
             RecordKey::Tombstone(volume) => {
-                drop(self.tombstones.insert(volume, from_slice(bytes)?))
+                drop(self.tombstones.insert(volume, Tombstone::decode(bytes)?))
             }
         }
         Ok(())

@@ -1,17 +1,14 @@
-//! The replicas and tombstones of one disk: creates, activates and deletes them.
+//! The replicas of one disk: creates, activates and deletes them.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::{
-    acceptor::Replica,
-    context::Context,
-    disk::Disk,
-    leases::LeaseState,
-    records::{ReplicaRecord, save_record},
+    acceptor::Replica, context::Context, disk::Disk, leases::LeaseState, records::ReplicaRecord,
+    tombstones::Tombstones,
 };
 use crate::{
-    CallError, Endpoint, EpochHistory, Location, Message, NodeId, RecordKey, ReplicaCondition,
-    ReplicaId, ReplicaReply, Storage, VolumeConfig, VolumeId,
+    CallError, Endpoint, Location, Message, NodeId, RecordKey, ReplicaCondition, ReplicaId,
+    ReplicaReply, Storage, VolumeConfig, VolumeId,
     timing::{LEASE_INTERVAL, SLOW_TICK},
 };
 
@@ -21,14 +18,12 @@ const PENDING_TIMEOUT: Duration = Duration::from_secs(3600);
 #[derive(Clone, Debug)]
 pub(super) struct Replicas {
     by_id: BTreeMap<ReplicaId, Replica>,
-    /// The last committed config of each volume that left this disk. It redirects.
-    tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>,
-    new_tombstones: Vec<Arc<VolumeConfig>>,
+    pub tombstones: Tombstones,
 }
 
 impl Replicas {
-    pub fn new(tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>) -> Self {
-        Self { by_id: BTreeMap::new(), tombstones, new_tombstones: Vec::new() }
+    pub fn new(tombstones: Tombstones) -> Self {
+        Self { by_id: BTreeMap::new(), tombstones }
     }
 
     pub fn len(&self) -> usize {
@@ -58,15 +53,6 @@ impl Replicas {
 
     pub fn find_by_volume(&self, volume: VolumeId) -> impl Iterator<Item = &Replica> {
         self.values().filter(move |replica| replica.record.volume == volume)
-    }
-
-    pub fn list_tombstones(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
-        self.tombstones.values()
-    }
-
-    /// Returns the tombstones that were saved since the last call.
-    pub fn take_new_tombstones(&mut self) -> Vec<Arc<VolumeConfig>> {
-        std::mem::take(&mut self.new_tombstones)
     }
 
     pub fn declare_copy_exact(
@@ -136,7 +122,7 @@ impl Replicas {
         crate::validate_name(&config.name)
             .and(crate::validate_size(config.size_bytes))
             .map_err(CallError::Refused)?;
-        if self.tombstones.get(&config.volume).is_some_and(|tombstone| tombstone.is_deleted) {
+        if self.tombstones.is_deleted(config.volume) {
             return Err(CallError::Deleted);
         }
         self.delete_replicas(disk, |replica| {
@@ -173,8 +159,8 @@ impl Replicas {
     }
 
     pub fn record_volume_deletion(&mut self, disk: &mut Disk<impl Storage>, volume: VolumeId) {
-        self.save_tombstone(disk, &VolumeConfig::for_deletion(volume));
-        self.delete_replicas(disk, |replica| replica.record.volume == volume);
+        let config = VolumeConfig::for_deletion(volume);
+        self.replace_with_tombstone(disk, &config, |replica| replica.record.volume == volume);
     }
 
     /// Deletes the replicas that `location` proves to be obsolete, unless it retains them.
@@ -213,8 +199,7 @@ impl Replicas {
                 "deleting a replica that the volume no longer has"
             );
             context.needs_update = true;
-            self.save_tombstone(disk, config);
-            self.delete_replicas(disk, is_obsolete);
+            self.replace_with_tombstone(disk, config, is_obsolete);
         }
     }
 
@@ -259,21 +244,20 @@ impl Replicas {
         }
     }
 
-    fn save_tombstone(&mut self, disk: &mut Disk<impl Storage>, config: &VolumeConfig) {
-        let known = self.tombstones.get(&config.volume);
-        if known.is_none_or(|known| {
-            (known.is_deleted, known.version) < (config.is_deleted, config.version)
-        }) {
-            // Otherwise it stays whole: a replica checks its commits against it, or adopts it.
-            let mut tombstone = config.clone();
-            if config.is_deleted {
-                (tombstone.epoch_history, tombstone.events) = (EpochHistory::default(), Vec::new());
-            }
-            save_record(&mut disk.storage, RecordKey::Tombstone(config.volume), &tombstone);
-            let tombstone = Arc::new(tombstone);
-            self.new_tombstones.push(tombstone.clone());
-            self.tombstones.insert(config.volume, tombstone);
-        }
+    /// Deletes the replicas that satisfy `predicate`, and leaves the committed `config`.
+    fn replace_with_tombstone(
+        &mut self,
+        disk: &mut Disk<impl Storage>,
+        config: &VolumeConfig,
+        predicate: impl Fn(&Replica) -> bool,
+    ) {
+        let obsolete = self.by_id.values().filter(|replica| predicate(replica));
+        let known_replicas = obsolete.flat_map(|Replica { id, record, .. }| {
+            let current = record.config.iter().flat_map(|config| config.list_replicas());
+            current.chain(record.former_replicas.iter().copied()).filter(|it| it.replica != *id)
+        });
+        self.tombstones.insert(&mut disk.storage, config, known_replicas);
+        self.delete_replicas(disk, predicate);
     }
 
     pub fn delete_expired_pending_replicas(

@@ -10,6 +10,7 @@ use super::{
     records::{NodeRecord, RecordError, Records},
     replicas::Replicas,
     rollback::doubt::Doubt,
+    tombstones::Tombstones,
 };
 use crate::{
     DiskEvidence, DiskHistory, DiskId, ReplicaCondition, ReplicaId, Storage,
@@ -39,7 +40,8 @@ pub(super) fn open_disk<S: Storage>(
         ..NodeRecord::default()
     });
     let mut disk = Disk::new(storage, node_record, witnesses);
-    let mut replicas = Replicas::new(tombstones);
+    let mut replicas =
+        Replicas::new(Tombstones::new(tombstones, context.settings.max_settled_tombstone_count));
     for (id, record) in records {
         let mut replica = Replica::new(id, record, context.now);
         replica.doubt = Doubt::for_recovered_replica(replica.record.promised);

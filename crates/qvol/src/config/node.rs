@@ -233,6 +233,7 @@ impl NodeConfig {
                 max_rate: ByteSize(self.resync_max_rate.0),
                 min_rate: ByteSize(self.resync_min_rate.0),
             },
+            ..Settings::default()
         }
     }
 

@@ -1,0 +1,113 @@
+//! Asks other shards whether they have deleted the replicas that a volume no longer has.
+//!
+//! A replica id is never reused, and an activation creates no replica. So an absent replica never
+//! returns, whatever message is still on its way, and nothing need be remembered about it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{
+    context::Context,
+    disk::{AfterSync, Disk},
+    replicas::Replicas,
+};
+use crate::{
+    Endpoint, Member, Message, ReplicaId, Storage, VolumeId,
+    flow::Backoff,
+    timing::{HOUSEKEEPING_INTERVAL, MAX_ABSENCE_CHECK_INTERVAL},
+};
+
+/// Bounds the tombstones of one tick, and the replicas of one message.
+const MAX_PAGE_LENGTH: usize = 256;
+
+#[derive(Clone, Debug, Default)]
+struct AskedShard {
+    /// Restarts when the shard confirms an absence.
+    backoff: Backoff,
+    /// Whether this pass asks it. `None` until the pass has a question for it.
+    is_due: Option<bool>,
+}
+
+/// Each pass covers the former replicas of the live volumes, and then the unsettled tombstones.
+#[derive(Clone, Debug, Default)]
+pub(super) struct AbsenceChecks {
+    /// The next tombstone of the pass in progress.
+    cursor: Option<VolumeId>,
+    next_pass_at: Duration,
+    shards: BTreeMap<Endpoint, AskedShard>,
+}
+
+impl AbsenceChecks {
+    pub fn tick(&mut self, context: &mut Context, replicas: &Replicas) {
+        let mut awaited: Vec<(VolumeId, &[Member])> = Vec::new();
+        if self.cursor.is_none() && context.now >= self.next_pass_at {
+            self.cursor = Some(VolumeId::default());
+            self.shards.retain(|_, shard| shard.is_due.take().is_some());
+            let records = replicas.values().filter(|it| it.is_intact()).map(|it| &it.record);
+            awaited.extend(records.map(|record| (record.volume, &record.former_replicas[..])));
+        }
+        let Some(first_volume) = self.cursor else { return };
+        let mut tombstones = replicas.tombstones.list_unsettled(first_volume);
+        awaited.extend(tombstones.by_ref().take(MAX_PAGE_LENGTH));
+        self.cursor = tombstones.next().map(|(volume, _)| volume);
+        self.next_pass_at = context.now + HOUSEKEEPING_INTERVAL;
+
+        let mut questions: BTreeMap<Endpoint, Vec<_>> = BTreeMap::new();
+        for (volume, members) in awaited {
+            for member in members {
+                questions.entry((*member).into()).or_default().push((volume, member.replica));
+            }
+        }
+        for (to, replicas) in questions {
+            let AskedShard { backoff, is_due } = self.shards.entry(to).or_default();
+            let try_attempt = || backoff.try_attempt(context.now, MAX_ABSENCE_CHECK_INTERVAL);
+            if *is_due.get_or_insert_with(try_attempt) {
+                for page in replicas.chunks(MAX_PAGE_LENGTH) {
+                    context.send(to, Message::CheckReplicas(page.to_vec()));
+                }
+            }
+        }
+    }
+
+    pub fn handle_absences(
+        &mut self,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+        from: Endpoint,
+        absent: &[(VolumeId, ReplicaId)],
+    ) {
+        self.shards.entry(from).and_modify(|shard| shard.backoff.reset());
+        for replica in absent {
+            replicas.tombstones.confirm_absence(&mut disk.storage, from, *replica);
+        }
+        for replica in replicas.values_mut().filter(|it| it.is_intact()) {
+            let (volume, former) = (replica.record.volume, &mut replica.record.former_replicas);
+            let is_absent = |it: &mut Member| {
+                Endpoint::from(*it) == from && absent.contains(&(volume, it.replica))
+            };
+            if former.extract_if(.., is_absent).count() > 0 {
+                replica.save(disk);
+                disk.storage.request_sync();
+            }
+        }
+    }
+}
+
+/// Confirms those of `asked` that this disk lacks. For each other, asks `from` for the config that deletes it.
+pub(super) fn answer_check(
+    context: &mut Context,
+    disk: &mut Disk<impl Storage>,
+    replicas: &Replicas,
+    from: Endpoint,
+    asked: Vec<(VolumeId, ReplicaId)>,
+) {
+    let (present, absent): (Vec<_>, Vec<_>) = asked
+        .into_iter()
+        .partition(|(volume, id)| replicas.get(id).is_some_and(|it| it.record.volume == *volume));
+    for (volume, _) in present {
+        context.send(from.node, Message::Locate(volume));
+    }
+    if !absent.is_empty() {
+        let message = Message::ReplicasAbsent(absent);
+        disk.run_after_sync(context, AfterSync::Send { to: from, message });
+    }
+}

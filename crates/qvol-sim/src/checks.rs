@@ -89,6 +89,31 @@ impl World {
         }
     }
 
+    /// Tells the running hosts that the store has recorded the volume's deletion, as their catalog agents would.
+    pub fn record_deletion(&mut self, volume: VolumeIndex) {
+        let call = qvol_core::HostCall::ConfirmRecordedDeletions(vec![self.get_volume(volume).id]);
+        for host in self.list_hosts() {
+            if self.is_running(host) {
+                self.call_host(host, call.clone()).unwrap();
+            }
+        }
+    }
+
+    /// Waits until no host has the deleted volume's tombstone. All must run, and keep no settled one.
+    pub fn wait_until_forgotten(&mut self, volume: VolumeIndex) {
+        self.wait_until_replica_count(volume, 0);
+        // The gateways learn of the tombstones.
+        self.run_for(from_millis(500));
+        // A shard that was silent for long is asked once a minute.
+        let (deadline, id) = (self.get_time() + from_millis(65_000), self.get_volume(volume).id);
+        while self.list_hosts().any(|host| self.get_host_status(host).deleted_volumes.contains(&id))
+        {
+            assert!(self.get_time() < deadline, "the deletion of volume{volume} does not settle");
+            self.record_deletion(volume);
+            self.run_for(from_millis(500));
+        }
+    }
+
     /// Checks that every voter of an idle volume becomes complete, and holds what a client reads.
     pub fn check_replicas_are_identical(&mut self, volume: VolumeIndex) {
         self.wait_until_healthy(volume);

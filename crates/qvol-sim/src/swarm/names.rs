@@ -52,7 +52,7 @@ impl Run {
     }
 
     /// Every replica must go. Only if no host knows of the deletion any more, which takes two disks
-    /// that lost state, is the store's tombstone applied as the catalog agent would.
+    /// that lost state, or one that has returned to before its confirmation, is the store's tombstone applied as the catalog agent would.
     fn check_deletion(&mut self, volume: VolumeIndex) {
         let id = self.world.get_volume(volume).id;
         let is_known = self
@@ -67,9 +67,13 @@ impl Run {
             self.world.list_hosts().for_each(|host| self.declare_copy_exact(host));
             self.run_for(crate::from_millis(600));
         }
-        if !is_known && self.damage.count_losses() >= 2 {
+        let may_forget = self.plan.world.settings.max_settled_tombstone_count == 0;
+        if !is_known && self.damage.count_losses() >= if may_forget { 1 } else { 2 } {
             self.apply_tombstone(volume);
         }
         self.world.wait_until_replica_count(volume, 0);
+        if may_forget {
+            self.world.wait_until_forgotten(volume);
+        }
     }
 }

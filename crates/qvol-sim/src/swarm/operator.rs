@@ -142,6 +142,14 @@ impl Run {
         let is_deleted = (!is_fencing
             || self.run_volume_command(volume, CommandAction::FenceWriter))
             && self.run_volume_command(volume, CommandAction::Delete(condition));
+        if is_deleted {
+            // As each host's catalog agent would.
+            let call = HostCall::ConfirmRecordedDeletions(vec![self.world.get_volume(volume).id]);
+            for host in self.world.list_hosts() {
+                let call = Call::Host(self.world.get_node_id(host), call.clone());
+                self.repairs.push((self.world.get_time() + from_millis(500), Repair::Call(call)));
+            }
+        }
         if is_fencing && !is_deleted {
             self.add_writer(node, volume);
         } else if is_deleted && self.rng.draw_percent(70) {

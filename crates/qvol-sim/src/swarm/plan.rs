@@ -166,6 +166,7 @@ impl Plan {
             engine: EngineOptions::for_simulation(),
             settings: Settings {
                 replace_delay: Duration::from_secs(rng.draw_item(&[2, 5, 600])),
+                max_settled_tombstone_count: if seed.is_multiple_of(3) { 0 } else { 2048 },
                 ..Settings::default()
             },
             max_thread_delay: rng.draw_item(&[from_micros(20), from_micros(500), from_millis(5)]),

@@ -40,6 +40,7 @@ mod slow_members;
 mod stalls;
 mod takeover;
 mod third_copy;
+mod tombstones;
 mod unreadable_tables;
 mod weaker_rules;
 mod writer_role;

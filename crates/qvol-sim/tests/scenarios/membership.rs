@@ -28,7 +28,7 @@ fn hold_joint_step(cluster: &mut Cluster) {
 }
 
 /// Completes each move `(from, to, resulting voters)` in turn.
-fn run_moves(cluster: &mut Cluster, moves: &[(NodeIndex, NodeIndex, [NodeIndex; 3])]) {
+pub fn run_moves(cluster: &mut Cluster, moves: &[(NodeIndex, NodeIndex, [NodeIndex; 3])]) {
     for (from, to, voters) in moves {
         cluster.start_move(*from, *to);
         cluster.wait_for_voters(voters);

@@ -1,0 +1,213 @@
+//! When a deletion or a move may be forgotten. No disk keeps a settled tombstone, unless a test says so.
+
+use qvol_core::{CallError, HostCall, Reply, Settings, TombstoneCounts, VolumeConfig};
+
+use crate::{cluster::*, commands::delete_volume, membership::run_moves};
+
+fn start_cluster(host_count: usize, max_settled_tombstone_count: usize) -> Cluster {
+    let settings = Settings { max_settled_tombstone_count, ..Settings::default() };
+    let storage = StorageKind::Engine;
+    Cluster::new(WorldOptions { host_count, settings, storage, ..build_options() }, 16 * 4096)
+}
+
+fn delete_and_record(cluster: &mut Cluster, via: NodeIndex) {
+    delete_volume(cluster, via);
+    cluster.run_for(from_millis(500));
+    cluster.record_deletion(VOLUME);
+    cluster.run_for(TIMEOUT);
+}
+
+fn count_tombstones(cluster: &mut Cluster, node: NodeIndex) -> u64 {
+    let TombstoneCounts { unsettled, settled, .. } = cluster.get_host_status(node).tombstone_counts;
+    unsettled + settled
+}
+
+/// Restores every host, and waits until only `replica_count` replicas and no tombstones are left.
+#[track_caller]
+fn check_cleanup(cluster: &mut Cluster, replica_count: usize) {
+    cluster.restore_all();
+    cluster.wait_until_replica_count(VOLUME, replica_count);
+    cluster.run_for(from_millis(500));
+    cluster.record_deletion(VOLUME);
+    cluster.run_for(TIMEOUT * 7);
+    let counts = Vec::from_iter(cluster.list_hosts().map(|it| count_tombstones(cluster, it)));
+    assert!(counts.iter().all(|count| *count == 0), "{counts:?}");
+}
+
+#[test]
+fn a_deletion_settles_only_once_the_store_has_recorded_it() {
+    let mut cluster = start_cluster(3, 0);
+    let id = cluster.get_volume(VOLUME).id;
+    delete_volume(&mut cluster, A);
+    cluster.run_for(TIMEOUT);
+    cluster.restart(B);
+    cluster.run_for(TIMEOUT);
+    for host in [A, B, C] {
+        let call = HostCall::ListUnrecordedDeletions { first_volume: id };
+        let expected = Reply::Deletions(vec![(id, "volume0".into())]);
+        assert_eq!(cluster.call_host(host, call), Ok(expected));
+    }
+    check_cleanup(&mut cluster, 0);
+}
+
+#[test]
+fn a_deletion_waits_for_an_absent_member_across_restarts() {
+    let mut cluster = start_cluster(3, 0);
+    cluster.cut_power(C);
+    delete_and_record(&mut cluster, A);
+    [A, B].into_iter().for_each(|host| cluster.restart(host));
+    cluster.run_for(TIMEOUT);
+    assert_eq!([A, B].map(|host| count_tombstones(&mut cluster, host)), [1, 1]);
+    check_cleanup(&mut cluster, 0);
+}
+
+#[test]
+fn a_deletion_that_is_not_durable_is_not_confirmed() {
+    let mut cluster = start_cluster(3, 0);
+    cluster.set_disk_stalled(C, true);
+    delete_volume(&mut cluster, A);
+    cluster.run_for(from_millis(500));
+    assert!(cluster.list_replicas(VOLUME, C).is_empty());
+    let call = HostCall::ConfirmRecordedDeletions(vec![cluster.get_volume(VOLUME).id]);
+    [A, B].into_iter().for_each(|host| _ = cluster.call_host(host, call.clone()).unwrap());
+    cluster.run_for(TIMEOUT);
+    assert_eq!([A, B].map(|host| count_tombstones(&mut cluster, host)), [1, 1]);
+    cluster.cut_power(C);
+    check_cleanup(&mut cluster, 0);
+}
+
+#[test]
+fn a_deletion_waits_for_a_former_member_that_was_replaced_in_its_absence() {
+    let mut cluster = start_cluster(4, 0);
+    cluster.cut_power(C);
+    run_moves(&mut cluster, &[(C, D, [A, B, D])]);
+    delete_and_record(&mut cluster, A);
+    check_cleanup(&mut cluster, 0);
+}
+
+#[test]
+fn a_deletion_does_not_wait_for_a_former_member_that_was_drained_and_retired() {
+    let mut cluster = start_cluster(4, 0);
+    run_moves(&mut cluster, &[(C, D, [A, B, D])]);
+    cluster.run_for(TIMEOUT);
+    assert_eq!(count_tombstones(&mut cluster, C), 0);
+    [A, B, C, D].into_iter().for_each(|host| cluster.cut_power(host));
+    [A, B, D].into_iter().for_each(|host| cluster.start_node(host));
+    cluster.wait_until_healthy(VOLUME);
+    delete_and_record(&mut cluster, A);
+    assert_eq!([A, B, D].map(|host| count_tombstones(&mut cluster, host)), [0; 3]);
+}
+
+/// No replica that is left at the deletion has ever been in a config with C.
+#[test]
+fn the_tombstone_of_a_move_waits_for_an_absent_former_member() {
+    const G: NodeIndex = 6;
+    let mut cluster = start_cluster(7, 0);
+    cluster.cut_power(C);
+    let moves = [(C, D, [A, B, D]), (B, E, [A, D, E]), (D, F, [A, E, F]), (A, G, [E, F, G])];
+    run_moves(&mut cluster, &moves);
+    delete_and_record(&mut cluster, E);
+    let counts = [A, B, D, E, F, G].map(|host| count_tombstones(&mut cluster, host));
+    assert_eq!(counts, [1, 1, 1, 0, 0, 0]);
+    check_cleanup(&mut cluster, 0);
+}
+
+#[test]
+fn two_former_members_that_return_gain_no_majority() {
+    let mut cluster = start_cluster(5, 0);
+    cluster.cut_power(C);
+    run_moves(&mut cluster, &[(C, D, [A, B, D])]);
+    cluster.cut_power(B);
+    run_moves(&mut cluster, &[(B, E, [A, D, E])]);
+    delete_and_record(&mut cluster, A);
+    // Not even once every tombstone is lost.
+    [A, D, E].into_iter().for_each(|host| cluster.wipe_disk(host));
+    let epoch_count = cluster.count_epochs(VOLUME);
+    cluster.restore_all();
+    let client = cluster.add_client(B, VOLUME);
+    cluster.run_for(TIMEOUT * 3);
+    assert!(!cluster.is_connected(client));
+    assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+    // Nobody knows the volume, which is no reason to delete a replica.
+    assert_eq!([B, C].map(|host| cluster.list_replicas(VOLUME, host).len()), [1, 1]);
+}
+
+#[test]
+fn a_delayed_create_does_not_revive_a_forgotten_volume() {
+    let mut cluster = start_cluster(3, 0);
+    let first_config = VolumeConfig::clone(cluster.list_configs(VOLUME).next().unwrap());
+    delete_volume(&mut cluster, A);
+    cluster.wait_until_forgotten(VOLUME);
+    for host in [A, B, C] {
+        let volume = first_config.volume;
+        cluster.call_host(host, HostCall::CreateReplica { volume, required_bytes: 0 }).unwrap();
+        let activate = HostCall::ActivateVolume(first_config.clone().into());
+        assert_eq!(cluster.call_host(host, activate), Err(CallError::NotFound));
+    }
+    cluster.run_for(TIMEOUT);
+    assert!([A, B, C].iter().all(|host| cluster.list_replicas(VOLUME, *host).is_empty()));
+}
+
+#[test]
+fn a_deletion_removes_a_pending_voter_before_its_delayed_activation() {
+    let mut cluster = start_cluster(3, 0);
+    let volume = cluster.create_volumes_with_fault(4096, &[vec![A, B, C]], |it| it.cut_power(C))[0];
+    let first_config = VolumeConfig::clone(cluster.list_configs(volume).next().unwrap());
+    delete_other_volume(&mut cluster, volume);
+    // It would otherwise get its config from a controller.
+    cluster.run_for(TIMEOUT);
+    cluster.start_node(C);
+    cluster.wait_until_forgotten(volume);
+    let activate = HostCall::ActivateVolume(first_config.into());
+    assert_eq!(cluster.call_host(C, activate), Err(CallError::NotFound));
+}
+
+fn delete_other_volume(cluster: &mut Cluster, volume: usize) {
+    use qvol_core::{CommandAction, CommandOutcome, DeleteCondition};
+    cluster.get_volume_status(A, volume).unwrap();
+    let call = cluster.build_command(volume, CommandAction::Delete(DeleteCondition::NoWriter));
+    let token = cluster.start_call(A, call);
+    assert_eq!(cluster.wait_for_call(token), Ok(Reply::Outcome(CommandOutcome::Done)));
+}
+
+#[test]
+fn a_disk_keeps_its_newest_settled_tombstones_across_restarts() {
+    let mut cluster = start_cluster(3, 3);
+    let volumes = cluster.create_volumes(4096, &vec![vec![A, B, C]; 8]);
+    for volume in volumes.clone() {
+        delete_other_volume(&mut cluster, volume);
+        cluster.run_for(from_millis(500));
+        cluster.record_deletion(volume);
+        cluster.run_for(from_millis(2000));
+        if volume.is_multiple_of(3) {
+            cluster.restart(B);
+            cluster.run_for(TIMEOUT);
+        }
+    }
+    let mut expected = Vec::from_iter(volumes[5..].iter().map(|it| cluster.get_volume(*it).id));
+    expected.sort_unstable();
+    cluster.restart(B);
+    cluster.run_for(from_millis(1000));
+    for host in [A, B, C] {
+        let status = cluster.get_host_status(host);
+        assert_eq!(status.deleted_volumes, expected);
+        let counts = TombstoneCounts { unsettled: 0, settled: 3, disks_at_limit: 1 };
+        assert_eq!(status.tombstone_counts, counts);
+    }
+}
+
+#[test]
+fn a_restored_replica_of_a_forgotten_volume_is_kept_and_serves_nothing() {
+    let mut cluster = start_cluster(3, 0);
+    let snapshots = [B, C].map(|host| cluster.take_snapshot(host).unwrap());
+    delete_volume(&mut cluster, A);
+    cluster.wait_until_forgotten(VOLUME);
+    // Its gateway has cached the deletion.
+    cluster.crash(A);
+    snapshots.into_iter().for_each(|snapshot| cluster.restore_data_disk(snapshot));
+    cluster.restore_all();
+    let client = cluster.add_client(B, VOLUME);
+    cluster.run_for(TIMEOUT * 3);
+    assert!(!cluster.is_connected(client));
+    assert_eq!([B, C].map(|host| cluster.list_replicas(VOLUME, host).len()), [1, 1]);
+}

@@ -1,4 +1,4 @@
-//! Keeps old tombstones out of the checkpoint, which would otherwise grow with every deleted volume.
+//! Keeps old tombstones out of the checkpoint, which would otherwise hold thousands.
 //!
 //! They are divided into buckets by their ids. Each bucket is a range of blocks of a replica that
 //! only the engine knows, so it is stored, verified and freed like any other data.
@@ -35,7 +35,7 @@ const BUCKET_BLOCKS: u64 = MAX_BLOCK_COUNT >> BUCKET_BITS;
 const COPY_BLOCKS: u64 = BUCKET_BLOCKS / 2;
 /// Up to this many changed tombstones stay in the checkpoint, which has two copies.
 const MAX_PENDING_COUNT: usize = 64;
-/// Bounds what one checkpoint encodes: about 1 MiB with 120,000 tombstones.
+/// Bounds what one checkpoint encodes: about 1 MiB with 120,000 tombstones. Emptied buckets do not count.
 const MAX_STORED_BUCKET_COUNT: usize = 16;
 
 type Records = BTreeMap<RecordKey, Bytes>;
@@ -43,6 +43,10 @@ type Records = BTreeMap<RecordKey, Bytes>;
 fn get_bucket_ids(bucket: u64) -> RangeInclusive<VolumeId> {
     let first = bucket << (u64::BITS - BUCKET_BITS);
     VolumeId(first)..=VolumeId(first | u64::MAX >> BUCKET_BITS)
+}
+
+fn get_id(key: &RecordKey) -> Option<VolumeId> {
+    if let RecordKey::Tombstone(id) = key { Some(*id) } else { None }
 }
 
 fn list_tombstones(
@@ -56,6 +60,8 @@ pub struct Archive {
     replica: Replica,
     /// The tombstones that may differ from their buckets.
     pending_ids: BTreeSet<VolumeId>,
+    /// The tombstones that the buckets hold. The deletion of another leaves nothing to override.
+    archived_ids: BTreeSet<VolumeId>,
     /// Buckets take turns, so that each gathers changes for as long as possible.
     next_id: VolumeId,
     version: LogIndex,
@@ -65,8 +71,8 @@ impl Archive {
     pub fn new(root: Subtree) -> Self {
         let mut replica = Replica::new(ARCHIVE_ID);
         replica.root = Subtree { replica: ARCHIVE_ID, ..root };
-        let (pending_ids, next_id) = Default::default();
-        Self { replica, pending_ids, next_id, version: root.pointer.max_version }
+        let (pending_ids, archived_ids, next_id) = Default::default();
+        Self { replica, pending_ids, archived_ids, next_id, version: root.pointer.max_version }
     }
 
     pub fn get_replica(&self) -> &Replica {
@@ -77,15 +83,21 @@ impl Archive {
         &mut self.replica
     }
 
-    /// Follows a put or a deletion.
+    /// Follows a put.
     pub fn record_change(&mut self, key: RecordKey) {
-        if let RecordKey::Tombstone(id) = key {
-            self.pending_ids.insert(id);
+        self.pending_ids.extend(get_id(&key));
+    }
+
+    pub fn record_deletion(&mut self, key: RecordKey) {
+        match get_id(&key) {
+            Some(id) if !self.archived_ids.contains(&id) => _ = self.pending_ids.remove(&id),
+            _ => self.record_change(key),
         }
     }
 
     /// Follows a start, which read the tombstones `archived` and replayed to `records`.
     pub fn record_differences(&mut self, archived: &Records, records: &Records) {
+        self.archived_ids = archived.keys().filter_map(get_id).collect();
         for key in archived.keys().chain(records.keys()) {
             if archived.get(key) != records.get(key) {
                 self.record_change(*key);
@@ -95,8 +107,8 @@ impl Archive {
 
     /// Has `generation`, which is being closed, write some buckets. Returns their block count.
     pub fn store_buckets(&mut self, records: &Records, generation: Generation) -> u64 {
-        let mut total_count = 0;
-        for _ in 0..MAX_STORED_BUCKET_COUNT {
+        let (mut total_count, mut bucket_count) = (0, 0);
+        while bucket_count < MAX_STORED_BUCKET_COUNT {
             let mut ids = self.pending_ids.range(self.next_id..).chain(&self.pending_ids);
             let Some(id) = ids.next().filter(|_| self.pending_ids.len() > MAX_PENDING_COUNT) else {
                 break;
@@ -105,8 +117,10 @@ impl Archive {
             let ids = get_bucket_ids(bucket);
             self.next_id = VolumeId(ids.end().0.wrapping_add(1));
             self.pending_ids.extract_if(ids.clone(), |_| true).for_each(drop);
+            self.archived_ids.extract_if(ids.clone(), |_| true).for_each(drop);
 
             let tombstones = Vec::from_iter(list_tombstones(records, ids));
+            self.archived_ids.extend(tombstones.iter().filter_map(|(key, _)| get_id(key)));
             let encoded =
                 postcard::to_stdvec(&tombstones).expect("writing to a vector cannot fail");
             let mut buffer = Buffer::new(encoded.len().next_multiple_of(BLOCK_SIZE));
@@ -131,7 +145,10 @@ impl Archive {
                 [discard].into_iter().chain(writes.into_iter().filter(|_| !tombstones.is_empty()));
             split_repairs(runs.collect())
                 .for_each(|change| self.replica.insert_change(&change, generation, 0));
-            total_count += 2 * block_count;
+            if !tombstones.is_empty() {
+                total_count += 2 * block_count;
+                bucket_count += 1;
+            }
         }
         total_count
     }

@@ -245,6 +245,39 @@ fn checkpoint_does_not_grow_with_the_tombstones_and_crashes_keep_a_prefix_of_the
 }
 
 #[test]
+fn deleted_tombstones_leave_the_checkpoint_and_the_buckets_at_once() {
+    let (mut harness, mut rng) = (create_harness(MIB), Rng::with_seed(1));
+    let mut draw_key = || RecordKey::Tombstone(VolumeId(rng.u64(..)));
+    let run_checkpoint = |harness: &mut _| {
+        let write_and_checkpoint = |harness: &mut Harness| {
+            harness.write(FIRST, 0..1, 1);
+            harness.checkpoint();
+        };
+        measure_io(harness, write_and_checkpoint).1
+    };
+    let keys = Vec::from_iter((0..20_000).map(|_| draw_key()));
+    for keys in keys.chunks(200) {
+        keys.iter().for_each(|key| harness.put_record(*key, "tombstone".into()));
+        run_checkpoint(&mut harness);
+    }
+    harness = harness.restart(|_| {});
+    keys.into_iter().for_each(|key| harness.delete_record(key));
+    run_checkpoint(&mut harness);
+    // These never reach a bucket.
+    for key in (0..5000).map(|_| draw_key()) {
+        harness.put_record(key, "tombstone".into());
+        harness.delete_record(key);
+    }
+    let written_bytes = run_checkpoint(&mut harness);
+    assert!(written_bytes < 512 << 10, "{written_bytes} bytes were written");
+    let written_bytes = run_checkpoint(&mut harness);
+    assert!(written_bytes <= 16 * BLOCK_BYTES, "{written_bytes} bytes were written");
+    harness = harness.restart(|_| {});
+    assert_eq!(harness.list_records(), []);
+    assert_clean(&mut harness);
+}
+
+#[test]
 fn full_disk_overwrites_discards_votes_and_deletes() {
     let mut harness = create_harness(MIB);
     write_mebibytes(&mut harness, SECOND, 4, 1);

@@ -448,7 +448,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn delete_record(&mut self, key: RecordKey) {
-        self.store.archive.record_change(key);
+        self.store.archive.record_deletion(key);
         self.log_mutation(Mutation::DeleteRecord(key), false);
     }
 

@@ -30,11 +30,13 @@ pub enum CloseReason {
     Disconnected,
     #[error("the client did not finish the handshake within {CLIENT_TIMEOUT_SECONDS} s")]
     Timeout,
-    #[error(
-        "another connection has written since its handshake, so its write may be a late one; TCP \
-         connections that write together need the export name NAME+TAG"
-    )]
+    #[error("its write may be a late one, so the client must reconnect")]
     LateWrite,
+    #[error(
+        "its write may be a late one, because another connection has written since its handshake; \
+         TCP connections that write together need the export name NAME+TAG"
+    )]
+    UntaggedWrite,
     #[error("the hosts refuse this process as a duplicate, so the client must reconnect")]
     DuplicateProcess,
     #[error("a large request has stalled, and other connections need its memory")]

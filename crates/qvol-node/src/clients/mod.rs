@@ -378,9 +378,11 @@ impl Clients {
 
     /// Answers [`qvol_core::Event::Close`].
     pub fn close_late_writer(&mut self, id: ConnectionId, node: &mut Gateway) {
-        if let Some(index) = self.find_connection(id) {
-            self.close_connection(index, &CloseReason::LateWrite, node);
-        }
+        let Some(index) = self.find_connection(id) else { return };
+        let Target { client, tag, .. } = &self.connections[index].target;
+        let needs_tag = client.is_plain() && client.is_remote() && tag.is_none();
+        let reason = if needs_tag { CloseReason::UntaggedWrite } else { CloseReason::LateWrite };
+        self.close_connection(index, &reason, node);
     }
 
     fn accept_connections(&mut self, node: &mut Gateway) {
@@ -472,11 +474,18 @@ impl Clients {
             resets.record_close(pair, kind == CloseKind::Lost && connection.get_id().is_some());
         }
         let (client, volume) = (&connection.target.client, &connection.target.volume.name);
-        if let CloseReason::Disconnected = reason {
-            tracing::debug!(%client, volume, "an NBD client disconnected");
-        } else {
-            tracing::warn!(%client, volume, %reason, "closed an NBD connection");
-            self.metrics.rejected_connection_count += 1;
+        match reason {
+            CloseReason::Disconnected => {
+                tracing::debug!(%client, volume, "an NBD client disconnected")
+            }
+            // This happens to the destination of each migration over TCP.
+            CloseReason::LateWrite => {
+                tracing::info!(%client, volume, %reason, "closed an NBD connection")
+            }
+            _ => {
+                tracing::warn!(%client, volume, %reason, "closed an NBD connection");
+                self.metrics.rejected_connection_count += 1;
+            }
         }
         connection.stream.close(&self.registry);
     }

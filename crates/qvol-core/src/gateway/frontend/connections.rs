@@ -190,7 +190,9 @@ impl Connections {
                 connection.phase = Phase::Renumbering(RenumberingStep::Numbering { token });
             }
             Phase::Open(Access::Claim) if queue.has_writes(id) => {
-                view.log_refusal(context, client, &refusal);
+                if !is_superseded {
+                    view.log_refusal(context, client, &refusal);
+                }
                 // Handshakes would wait for the refusal of each further write of a draining socket.
                 match is_superseded || connection.is_draining {
                     true => connection.close(context, queue, id),

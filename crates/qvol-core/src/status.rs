@@ -254,7 +254,7 @@ pub struct Counters {
     pub takeovers: u64,
     /// Entries that a replica here rejected because their epoch was superseded.
     pub stale_entries_rejected: u64,
-    /// Writes that a controller here rejected for their epoch, attachment or request number.
+    /// Writes that a controller here rejected for their epoch, session or request number.
     pub stale_requests_rejected: u64,
     pub entries_committed: u64,
     pub entries_stored: u64,

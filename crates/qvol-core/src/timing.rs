@@ -8,7 +8,7 @@ pub(crate) const fn from_millis(milliseconds: u64) -> Duration {
 
 /// The resolution of the timers that no request waits for.
 pub(crate) const SLOW_TICK: Duration = from_millis(50);
-/// Leases and attachment reports repeat at this interval, all at once, so that a host pair exchanges
+/// Leases and session reports repeat at this interval, all at once, so that a host pair exchanges
 /// one packet for all its volumes. Three can be lost within the default `failure_timeout`.
 pub(crate) const LEASE_INTERVAL: Duration = from_millis(250);
 /// A client counts as connected until two reports of its frontend are missing.

@@ -36,6 +36,15 @@ fn host_table_overrides_node_table_and_paths_resolve_against_the_file() {
 }
 
 #[test]
+fn a_setting_of_an_earlier_release_is_ignored_with_a_warning() {
+    let directory = TempDir::new().unwrap();
+    let text = format!("{MINIMAL}[node]\nwriter_timeout = \"3s\"\n");
+    let output = build_config_command(&directory, &text).output().unwrap();
+    assert!(output.status.success());
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "`writer_timeout` has no effect");
+}
+
+#[test]
 fn errors_name_the_key() {
     let directory = TempDir::new().unwrap();
     let etcd = "seeds = [\"a:1\"]\n[store]\nkind = \"etcd\"\n";

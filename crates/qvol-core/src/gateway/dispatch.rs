@@ -34,8 +34,8 @@ impl Gateway {
             Message::NameFound(answer) => self.handle_name_answer(from, answer),
             Message::SearchResult(result) => self.handle_search_result(result),
             Message::VolumeAbandoned(volume) => {
-                if let Some(attachment) = self.frontend.mark_dirty(volume) {
-                    attachment.handle_abandonment(context);
+                if let Some(session) = self.frontend.mark_dirty(volume) {
+                    session.handle_abandonment(context);
                 }
             }
             Message::StoredNameFound { name, token, stored } => {
@@ -47,8 +47,8 @@ impl Gateway {
                 None => self.finish_call(token, result),
             },
             Message::TakeOver(config) if !is_host => {
-                if let Some(attachment) = self.frontend.mark_dirty(config.volume) {
-                    attachment.handle_resignation(context, config.version.epoch);
+                if let Some(session) = self.frontend.mark_dirty(config.volume) {
+                    session.handle_resignation(context, config.version.epoch);
                 }
             }
             _ if !is_host => {}

@@ -29,7 +29,7 @@ pub enum Message {
     FromReplica(ReplicaAddress, ReplicaReply),
     /// A node other than `epoch.node` relays it there.
     ToController(SessionAddress, FrontendMessage),
-    /// A node other than `attachment.frontend` relays it there.
+    /// A node other than `session.frontend` relays it there.
     ToFrontend(SessionAddress, ControllerMessage),
     /// Asks the receiver to take the volume over from the live controller of `config.version.epoch`.
     TakeOver(Arc<VolumeConfig>),

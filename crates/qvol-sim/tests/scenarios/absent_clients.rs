@@ -200,3 +200,17 @@ fn an_overtaken_report_does_not_remove_the_record_of_a_reader() {
     cluster.run_for(PROMPT);
     check_delete_is_refused(cluster);
 }
+
+#[test]
+fn a_delete_is_refused_under_a_reader_that_found_no_room_for_its_record() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    let build_tool = |label| ClientIdentity { is_pinned: false, ..build_tcp_guest(label, 10) };
+    let recorded = Vec::from_iter((0..32).map(|label| connect_as(cluster, A, build_tool(label))));
+    cluster.connect(F);
+    cluster.set_paused(F, true);
+    cluster.run_for(TIMEOUT);
+    recorded.into_iter().for_each(|reader| cluster.disconnect_client(reader));
+    cluster.run_until(TIMEOUT, |world| world.get_config(VOLUME).writer.readers.is_empty());
+    cluster.run_for(TIMEOUT);
+    check_delete_is_refused(cluster);
+}

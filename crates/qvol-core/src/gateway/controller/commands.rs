@@ -145,6 +145,9 @@ fn may_delete(
             clients.join(", ")
         ));
     }
+    if config.writer.has_unrecorded_reader && !is_forced {
+        return Err("it has had more readers at once than it can record, and one may return".into());
+    }
     let absent = readers.iter().find(|reader| !sessions.is_live(context.now, reader.session));
     if let Some(ClientRecord { client, session, .. }) =
         absent.filter(|_| !is_forced && !sessions.is_new(context))

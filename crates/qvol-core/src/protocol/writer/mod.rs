@@ -125,7 +125,7 @@ pub enum Access {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterState {
-    /// Counts the changes, except those of the tools in `readers`. Frontends compare and swap on it.
+    /// Counts the changes, except those that record a tool as a reader. Frontends compare and swap on it.
     pub generation: u64,
     /// The only ID that guests may have. `None` until a guest writes or migrates, or a handover.
     pub guest_id: Option<String>,
@@ -141,6 +141,8 @@ pub struct WriterState {
     pub fence_generation: u64,
     /// The guests without the role, each tool with an ID, and one plain tool for each session.
     pub readers: Vec<ClientRecord>,
+    /// A tool has found no room in `readers`, so nothing shows when the last reader has left.
+    pub has_unrecorded_reader: bool,
     pub grant: Option<Grant>,
     /// A connection outside the group of `grant` has written since this number was issued.
     pub floor: ConnectionNumber,

@@ -151,3 +151,83 @@ pub(crate) fn convert_stored_config(mut fields: Map<String, Value>) -> serde_jso
     }
     Ok(Value::Object(fields))
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use crate::{ClientId, GuestName, Refusal, VolumeConfig, WriterState};
+
+    /// Returns the state of a stored config with `fields`, after checking that it is stored unchanged.
+    fn convert_fields(fields: serde_json::Value) -> WriterState {
+        let mut json = serde_json::to_value(VolumeConfig::default()).unwrap();
+        let object = json.as_object_mut().unwrap();
+        object.remove(super::STATE_FIELD).unwrap();
+        object.extend(fields.as_object().unwrap().clone());
+        let config: VolumeConfig = serde_json::from_value(json).unwrap();
+        let stored = serde_json::to_vec(&config).unwrap();
+        assert_eq!(serde_json::from_slice::<VolumeConfig>(&stored).unwrap(), config);
+        config.writer
+    }
+
+    fn parse_client(text: &str) -> ClientId {
+        text.parse().unwrap()
+    }
+
+    #[test]
+    fn a_config_of_0_1_0_keeps_its_writers_and_its_fences() {
+        let state = convert_fields(json!({
+            "writer": {
+                "attachment": {"frontend": "1", "incarnation": "2", "counter": 3},
+                "clients": [
+                    {"Remote": {"address": "192.0.2.1", "label": "new"}},
+                    {"Process": {"boot_id": "boot/2", "pid": 7, "start_time": 0}},
+                ],
+            },
+            "writer_generation": 4,
+            "fenced_clients": [
+                {"Process": {"boot_id": "boot/2", "pid": 1, "start_time": 3}},
+                {"Labeled": {"boot_id": "boot", "label": "old"}},
+            ],
+        }));
+        assert_eq!((state.generation, &state.guest_id, &state.grant), (4, &None, &None));
+        for client in ["new@192.0.2.1", "boot/process,pid=7,ns=2,start=9,inode=5"] {
+            assert!(state.is_holder(&parse_client(client)), "{client}");
+        }
+        for client in ["boot/process,pid=1,ns=2,start=3,inode=4", "old@boot"] {
+            assert!(state.is_fenced(&parse_client(client)), "{client}");
+        }
+        assert!(!state.is_fenced(&parse_client("boot/process,pid=5,ns=2,start=3,inode=6")));
+    }
+
+    #[test]
+    fn a_config_of_0_2_0_takes_its_guests_id_and_fences_its_namesakes() {
+        let attachment = json!({"frontend": "1", "incarnation": "2", "counter": 3});
+        let build_guest = |label: &str, inode: u64| {
+            let process = json!({
+                "boot_id": "boot", "pidfs_inode": inode, "pid": null, "start_time": null,
+                "origin": "Migration",
+            });
+            json!({"Local": {"process": process, "label": label}})
+        };
+        let remote = json!({"Remote": {"address": "192.0.2.1", "label": "vm"}});
+        let state = convert_fields(json!({
+            "writer": {"attachment": attachment, "clients": [build_guest("vm", 1)], "machine": "5"},
+            "writer_generation": 4,
+            "fenced_clients": [{"client": remote, "attachment": attachment, "kind": "WritesOnly"}],
+            "readers": [
+                {"client": build_guest("vm", 2), "attachment": attachment},
+                {"client": build_guest("other", 3), "attachment": attachment, "is_unseen": true},
+            ],
+        }));
+        assert_eq!(state.guest_id.as_deref(), Some("vm"));
+        assert!(state.is_holder(&parse_client("vm@boot/process,inode=1")));
+        for client in ["vm@192.0.2.1", "vm@boot/process,inode=2"] {
+            assert!(state.is_fenced(&parse_client(client)), "{client}");
+        }
+        let readers = Vec::from_iter(state.readers.iter().map(|it| it.client.to_string()));
+        assert_eq!(readers, ["other@boot/process,inode=3"]);
+        let source = GuestName { id: "vm".into(), suffix: 0 };
+        assert!(matches!(state.plan_migration(&source), Err(Refusal::FencedName(_))));
+    }
+}

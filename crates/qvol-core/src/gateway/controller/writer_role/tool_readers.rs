@@ -3,10 +3,10 @@
 
 use crate::{ClientId, ClientRecord, ConnectionNumber, SessionId, SessionReport, WriterState};
 
-/// Every status carries the records. A further tool is recorded when one of these leaves.
+/// Every status carries the records.
 const MAX_TOOL_READER_COUNT: usize = 32;
 
-/// Returns a tool in `report` that needs a record, and has room for one.
+/// Returns a tool in `report` that needs a record.
 pub(super) fn find_unrecorded_tool<'a>(
     state: &WriterState,
     session: SessionId,
@@ -19,8 +19,8 @@ pub(super) fn find_unrecorded_tool<'a>(
         false => tools.clone().any(|it| it.session == session && it.client.may_be(client)),
     };
     let mut clients = report.clients.iter().map(|connected| &connected.client);
-    let unrecorded = clients.find(|client| !client.is_guest() && !is_recorded(client))?;
-    (tools.count() < MAX_TOOL_READER_COUNT).then_some(unrecorded)
+    clients
+        .find(|client| !(client.is_guest() || state.has_unrecorded_reader || is_recorded(client)))
 }
 
 /// `is_live` tells which other sessions still report.
@@ -42,6 +42,11 @@ pub(super) fn update_tool_readers(
         }
     });
     while let Some(client) = find_unrecorded_tool(state, session, report) {
+        if state.readers.iter().filter(|it| !it.client.is_guest()).count() >= MAX_TOOL_READER_COUNT
+        {
+            state.has_unrecorded_reader = true;
+            break;
+        }
         let (machine, connection) = (report.machine, ConnectionNumber::default());
         state.readers.push(ClientRecord { client: client.clone(), session, machine, connection });
     }

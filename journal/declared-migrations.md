@@ -1,0 +1,38 @@
+# One writer, with declared migrations
+
+**Problem.** NBD does not say whether a second client with a guest's ID is its migration's destination, its restart or a zombie. Up to 0.2.0 the controller
+inferred it from silence, idleness, QEMU's command line and TCP probes. Each wrong inference got a special case: provisional roles, four kinds of fence,
+exemptions, lost targets, missed writers. That release listed 45 known issues in this area, ten of which lost data, and each fix had opened another.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| One generation in the export name that must match, as in Crucible | libvirt's persistent XML keeps an older name after a migration, so autostart fails (`OnlyLatestSuffixStarts`) |
+| A lock that passes at each write, as in Ceph RBD | Does not stop a second start |
+| Migration with identical options, where the second client is the destination | A second start looks the same, and writes with outdated memory (`SecondClientIsSuccessor`) |
+| A handover replaces the ID, and a declared migration adds a suffix | Chosen. A libvirt hook makes the declaration |
+
+The rules of `docs/writer.md` were first checked in an exhaustive model of two hosts: up to 81 million states with three processes, and 8.7 million with four. Nineteen weaker
+variants each have a counterexample. Those are the scenarios in `weaker_rules.rs`, and the swarm checks the model's invariants (`fencing.rs`).
+
+**What the implementation decided.**
+
+- *The rules are pure functions of the config's state* (`protocol/writer/rules.rs`). `migrate` runs the same function on the config that it has read, so it needs no reply but the outcome.
+- *Number first, then admission.* If one request did both, a repeated report would record a second number while the frontend used the first.
+- *The controller keeps the last write's number in memory,* and commits it only with a change of group. A takeover assumes a write, which costs a waiting TCP connection one reconnection.
+- *A refusal needs an answer to a check that was sent 250 ms after the request.* An earlier answer can show a guest whose close its frontend has yet to see.
+- *A tool's number waits for its reader record.* Gating the first read at the frontend has a race: the frontend can still see a record whose removal is proposed. Reports have a sequence
+  number for the same reason. The cost is two config commits for a tool that is alone on its frontend, and a command that races with them is retried.
+- *Beyond 32 tool readers the config only notes that there were more,* and a delete then needs `--force`. Every status carries the records, so they cannot grow with the readers. Recording the
+  next reader when one leaves, as 0.2.0 did, misses one whose node is silent.
+- *A process may take its role to another frontend* once the first reports no connection of it. The model ties a process to one frontend. Without this, a failover between two sockets of
+  one host would need a handover, which fences that very process. The late-write rule covers the move.
+- *A recovered volume needs no flag that demands its id in the export name.* Its new name contains the id.
+
+**Wrong guesses.**
+
+- Ending a guest whose first handshake was never answered would spare a TCP guest a handover. But the frontend's config may be too old to show that it is a running guest's reconnection.
+- `NBD_CMD_DISC` on any later number seemed safe for a Unix process, whose socket can be renumbered. A refused reconnection also has a later number, and would end a zombie's fence.
+- 0.2.0 stored `NAME@ID` and `NAME:VOLUME_ID@ID` over TCP alike. Converting both to guests would let a handover drop a tool's fence, and lock a `NAME@ID` writer out.
+  Converting both to tools would let a guest that has only read start with outdated memory. So each record gets the kind that is stricter for it.

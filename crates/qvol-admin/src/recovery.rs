@@ -66,7 +66,7 @@ pub struct RecoveryPlan {
     pub discarded_nodes: Vec<String>,
     /// The largest size that a host or the store knows the volume to have had. The new volume gets it.
     pub size_bytes: u64,
-    /// The host with a newer config than the survivor's, which supplies the writer, fences and limits.
+    /// The host with a newer config than the survivor's, which supplies the limits.
     pub config_node: Option<String>,
     /// The only field that a caller may change. If set, the new volume acknowledges writes while it has
     /// one voter. Otherwise they wait for a second.
@@ -169,7 +169,7 @@ impl Service {
         })
     }
 
-    /// The survivor may have missed a resize, a limit or the writer. A guest's host knows them.
+    /// The survivor may have missed a resize or a limit. A guest's host knows them.
     async fn collect_hints(
         &self,
         survey: &Survey,

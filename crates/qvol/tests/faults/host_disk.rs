@@ -244,13 +244,14 @@ fn plain_clients_still_share_the_role_after_a_restart_without_the_disk() {
     let scenario = disk.start_scenario();
     let node = scenario.get_node(HOST);
     let write_from_two_clients = || {
-        let transports = [Transport::Unix, Transport::Tcp];
-        let mut clients = transports.map(|transport| RawClient::open(&node, transport, VOLUME));
-        clients.iter_mut().for_each(|client| client.write_block(0, 1));
-        clients
+        // After the restart, this process still holds the role when the other one writes.
+        run_qemu_io(&scenario.get_uri(HOST, VOLUME), &["write -P 1 0 4k"]);
+        let mut client = RawClient::open(&node, Transport::Unix, VOLUME);
+        client.write_block(0, 1);
+        client
     };
     scenario.control_nodes("start", &[HOST]);
-    let _clients = write_from_two_clients();
+    let _client = write_from_two_clients();
     scenario.control_nodes("kill", &[HOST]);
     disk.run("xfs_io -x -c 'shutdown -f' inner");
     let _host = spawn_host(&scenario);

@@ -63,7 +63,7 @@ impl Zombie {
         Self { scenario, paused_at, slow_reader }
     }
 
-    /// Lets a client on node4 displace the writer and overwrite every block. Returns a time by which
+    /// Lets a client on node4 take the role and overwrite every block. Returns a time by which
     /// the old writer was displaced.
     fn overwrite_blocks(&self, client_id: &str) -> Instant {
         let options = LoadOptions { block_skew: 0.0, ..build_load_options() };
@@ -85,7 +85,6 @@ impl Zombie {
         let old_counts = count_rejections();
         scenario.control_nodes("resume", &["node1"]);
         wait_until("a replica rejects the zombie's entries", || count_rejections() != old_counts);
-        // The reader is the same client as the displaced writer, so its reads fail too.
         slow_reader.stop(RECOVERY_LIMIT).unwrap();
         scenario
     }
@@ -135,6 +134,7 @@ fn client_that_stayed_on_the_zombie_is_refused() {
     let scenario = start_scenario();
     let old_client = start_old_client(&scenario, &scenario.list_node_uris("node1"));
     let zombie = Zombie::create(scenario);
+    zombie.scenario.run(&["volume", "handover", VOLUME]);
     let displaced_at = zombie.overwrite_blocks("new");
     let scenario = zombie.resume();
     wait_for_refusals(&old_client);
@@ -161,6 +161,7 @@ fn superseded_client_stays_fenced_when_it_reconnects_and_resends() {
     let scenario = start_scenario();
     let old_client = start_old_client(&scenario, &scenario.list_client_uris("node1", "old"));
     let zombie = Zombie::create(scenario);
+    zombie.scenario.run(&["volume", "handover", VOLUME]);
     let displaced_at = zombie.overwrite_blocks("new");
     let scenario = zombie.resume();
     // The client has writes in flight when its node dies. The successor has left, so only the list

@@ -157,7 +157,7 @@ fn format_plan(name: &str, plan: &RecoveryPlan) -> String {
         format_table(["HOST", "PROMISE", "COMPLETE", "COMMITTED", "LAST", "CONDITION"], rows)
     );
     text += &format!(
-        "- It gets {}, and the limits and fences that {} knows. A later writer is fenced only if its frontend still knows it.\n",
+        "- It gets {}, and the limits that {} knows. It has no writer, and its guest needs new options.\n",
         format_size(plan.size_bytes),
         plan.config_node.as_ref().unwrap_or(survivor)
     );

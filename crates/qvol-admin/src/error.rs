@@ -53,7 +53,7 @@ pub struct ApiError {
 pub type ApiResult<T> = Result<T, ApiError>;
 
 impl ApiError {
-    pub(crate) fn invalid(message: impl Into<String>) -> Self {
+    pub fn invalid(message: impl Into<String>) -> Self {
         Self { kind: ErrorKind::Invalid, message: message.into(), outcome: None }
     }
 
@@ -65,7 +65,7 @@ impl ApiError {
         Self::not_found(format!("no volume {name:?}; see `qvol volume list`"))
     }
 
-    pub(crate) fn refused(message: impl Into<String>) -> Self {
+    pub fn refused(message: impl Into<String>) -> Self {
         Self { kind: ErrorKind::Refused, message: message.into(), outcome: None }
     }
 

@@ -4,6 +4,7 @@ mod commands;
 mod config;
 mod credentials;
 mod dev;
+mod failure;
 mod files;
 mod libvirt;
 mod runtime;
@@ -109,11 +110,9 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    match run_command(Cli::parse()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+    match Cli::try_parse().map(run_command) {
+        Ok(Ok(())) => ExitCode::SUCCESS,
+        Ok(Err(error)) => failure::report_error(&error),
+        Err(error) => failure::report_usage_error(&error),
     }
 }

@@ -94,6 +94,30 @@ fn bad_input_gets_a_clear_error_and_changes_nothing() {
 }
 
 #[test]
+fn each_kind_of_error_has_its_exit_code_and_a_json_form() {
+    let cluster = start_cluster_with_data(&[]);
+    let check_error = |arguments: &str, kind: &str, exit_code| {
+        let mut command = cluster.build_command(&Vec::from_iter(arguments.split(' ')));
+        let text_output = command.output().unwrap();
+        assert!(text_output.stderr.starts_with(b"error: "), "{arguments}: {text_output:?}");
+        let output = command.arg("--json").output().unwrap();
+        let error: serde_json::Value = serde_json::from_slice(&output.stderr).unwrap();
+        assert_eq!(error["kind"], kind, "{arguments}: {error}");
+        assert!(!error["message"].as_str().unwrap().is_empty());
+        assert_eq!([text_output.status.code(), output.status.code()], [Some(exit_code); 2]);
+    };
+    check_error("status --config /absent/qvol.toml", "failed", 1);
+    check_error("host ok-to-stop node1 node2", "failed", 1);
+    check_error("volume create x --size 1024", "invalid", 2);
+    check_error("volume create x.r-0123456789abcdef --size 1G", "invalid", 2);
+    check_error("volume show absent", "not_found", 4);
+    check_error("volume create vm --size 1G", "refused", 5);
+    check_error("volume recover vm --yes", "refused", 5);
+    cluster.control_nodes("kill", &ALL_NODES);
+    check_error("volume list", "unavailable", 6);
+}
+
+#[test]
 fn printed_uris_and_qemu_options_open_the_volume() {
     let cluster = start_cluster_with_data(&[]);
     let attach = cluster.start_attach("a,b c&%41", &[]);

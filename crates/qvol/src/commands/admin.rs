@@ -31,6 +31,13 @@ impl Output {
         super::print_text(text)
     }
 
+    /// Tells a person what the command is doing. With `--json`, standard error holds only an error.
+    pub fn print_notice(self, text: impl std::fmt::Display) {
+        if !self.json {
+            eprintln!("{text}");
+        }
+    }
+
     /// Prints where a call to several hosts took effect, and fails unless it did on all.
     pub fn print_broadcast(self, report: &BroadcastReport, effect: &str) -> anyhow::Result<()> {
         self.print_report(report, |report| {

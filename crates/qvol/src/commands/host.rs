@@ -98,7 +98,7 @@ impl HostArgs {
                         find_host(&client.list_hosts()?, &name)?,
                         "is draining; see `qvol host list`",
                     ),
-                    _ => match wait_for_drain(&client, &name)? {
+                    _ => match wait_for_drain(&client, output, &name)? {
                         host if host.has_listed_replicas() => {
                             (host, "is drained and holds no replica")
                         }
@@ -179,8 +179,10 @@ fn find_host(hosts: &[HostReport], name: &str) -> anyhow::Result<HostReport> {
     host.with_context(|| format!("no host {name:?}; see `qvol host list`"))
 }
 
-fn wait_for_drain(client: &Client, name: &str) -> anyhow::Result<HostReport> {
-    eprintln!("Draining {name}. Interrupting this command does not end the drain; --cancel does.");
+fn wait_for_drain(client: &Client, output: Output, name: &str) -> anyhow::Result<HostReport> {
+    output.print_notice(format_args!(
+        "Draining {name}. Interrupting this command does not end the drain; --cancel does."
+    ));
     let bar = create_progress_bar(0, "{pos}/{len} replicas")?;
 
     let host = poll_until(|| {

@@ -92,7 +92,7 @@ def shared_read_only_guests(transport):
     for guest in guests:
         check_io(guest, "read -P 1 0 4k")
     result = cluster.try_cli("volume delete disk")
-    check_promise(result.returncode == 1, f"an unforced delete says {result.text!r}")
+    check_promise(result.returncode == 5, f"an unforced delete says {result.text!r}")
 
 
 @register_case(*TRANSPORTS)

@@ -110,7 +110,7 @@ def source_stays_fenced(transport):
     export = get_export(source.disk_arguments)
     result = cluster.try_cli(f"volume migrate disk --from {export}")
     check_promise(
-        result.returncode == 1 and "same name" in result.text,
+        result.returncode == 5 and "same name" in result.text,
         f"its declaration gave {result.text!r}",
     )
     check_io(start_guest(cluster, "node3", transport), "aio_read -P 2 0 4k")

@@ -43,7 +43,7 @@ def handover_fences_guest(variant):
             check_refusal(cluster, node, transport, export, "revoked")
             result = cluster.try_cli(f"volume migrate disk --from {export}")
             check_promise(
-                result.returncode == 1 and "revoked" in result.text,
+                result.returncode == 5 and "revoked" in result.text,
                 f"the zombie's declaration gave {result.text!r}",
             )
 

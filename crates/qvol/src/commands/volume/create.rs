@@ -1,7 +1,6 @@
 //! `qvol volume create`.
 
-use anyhow::{anyhow, bail};
-use qvol_admin::{Client, CreateOutcome, CreateRequest, ErrorKind, MAX_CREATE_BATCH};
+use qvol_admin::{ApiError, Client, CreateOutcome, CreateRequest, ErrorKind, MAX_CREATE_BATCH};
 
 use crate::commands::admin::*;
 
@@ -43,14 +42,16 @@ impl CreateArgs {
             )
         })?;
         if let Some(error) = outcomes.iter().find_map(|outcome| outcome.error.as_ref()) {
-            bail!("{} volumes were not created; the first: {error}", names.len() - created_count);
+            let context =
+                format!("{} volumes were not created; the first", names.len() - created_count);
+            return Err(anyhow::Error::from(error.clone()).context(context));
         }
         Ok(())
     }
 
     fn create_all(&self, client: &Client, names: &[String]) -> anyhow::Result<Vec<CreateOutcome>> {
         for name in names {
-            qvol_core::validate_name(name).map_err(|message| anyhow!(message))?;
+            qvol_core::validate_chosen_name(name).map_err(ApiError::invalid)?;
         }
         let bar = create_progress_bar(names.len() as u64, "{pos}/{len} volumes")?;
         let mut outcomes: Vec<CreateOutcome> = Vec::new();

@@ -1,7 +1,6 @@
 //! `qvol volume delete`.
 
-use anyhow::anyhow;
-use qvol_admin::{Client, Outcome};
+use qvol_admin::{ApiError, Client, Outcome};
 
 use super::SelectorArgs;
 use crate::commands::admin::*;
@@ -28,11 +27,11 @@ impl DeleteArgs {
         }
         let plan = client.plan_abandonment(&selector)?;
         client.abandon_volume(name, &plan).map_err(|error| match error.outcome {
-            Some(Outcome::Unknown) => anyhow!(
+            Some(Outcome::Unknown) => ApiError { message: format!(
                 "the outcome is unknown: {error}. A copy of {selector} may be deleted now or later, \
                  but only while it is unchanged and finds no majority. Repeating the command is safe"
-            ),
-            _ => error.into(),
+            ), ..error },
+            _ => error,
         })?;
         let hosts = Vec::from_iter(plan.copies.iter().map(|copy| &copy.node));
         let mut text = format!("deleted {selector}, and its copies on: {}", join_names(&hosts));

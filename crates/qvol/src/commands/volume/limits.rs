@@ -1,5 +1,6 @@
 //! `qvol volume set`.
 
+use anyhow::Context;
 use qvol_admin::{Client, LimitsRequest};
 
 use super::SelectorArgs;
@@ -27,8 +28,8 @@ impl SetArgs {
         let selector = client.pin_volume(&volume.to_selector())?;
         client
             .set_limits(&selector, LimitsRequest { iops, bytes_per_second: bandwidth, weight })?;
-        let report = client.get_selected_volume(&selector).map_err(|error| {
-            anyhow::anyhow!("the limits of {} are set, but cannot be shown: {error}", volume.name)
+        let report = client.get_selected_volume(&selector).with_context(|| {
+            format!("the limits of {} are set, but cannot be shown", volume.name)
         })?;
         output.print_report(&report, |report| {
             format!("{}: {}", report.name, format_optional(report.limits, format_limits))

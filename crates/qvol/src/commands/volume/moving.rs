@@ -42,7 +42,7 @@ impl MoveArgs {
             let text = format!("moving {name} off {from}; see `qvol volume show {name}`");
             return super::print_change(client, output, selector, text);
         }
-        let volume = wait_for_move(client, selector)?;
+        let volume = wait_for_move(client, output, selector)?;
         let nodes: Vec<&String> = volume.replicas.iter().map(|replica| &replica.node).collect();
         let has_moved = match &self.to {
             Some(to) => nodes.contains(&to) && (to == from || !nodes.contains(&from)),
@@ -57,9 +57,15 @@ impl MoveArgs {
     }
 }
 
-fn wait_for_move(client: &Client, selector: &VolumeSelector) -> anyhow::Result<VolumeReport> {
+fn wait_for_move(
+    client: &Client,
+    output: Output,
+    selector: &VolumeSelector,
+) -> anyhow::Result<VolumeReport> {
     let name = &selector.name;
-    eprintln!("Moving {name}. Interrupting this command does not end the move; --abort does.");
+    output.print_notice(format_args!(
+        "Moving {name}. Interrupting this command does not end the move; --abort does."
+    ));
     let bar = create_progress_bar(1, "{percent}%")?;
     let volume = poll_until(|| {
         let volume = client.get_selected_volume(selector)?;

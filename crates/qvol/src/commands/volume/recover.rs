@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use qvol_admin::{ApiError, Client, HostReport, HostState, Outcome, RecoveryPlan, ReplicaRole};
 use qvol_core::{REPLICA_COUNT, VolumeSelector};
 
@@ -49,14 +49,24 @@ impl RecoverArgs {
         if self.dry_run {
             return output.print_report(&plan, |plan| format_plan(name, plan));
         }
-        eprintln!("{}", format_plan(name, &plan));
-        ensure!(!plan.needs_choice, "nothing was changed; choose a copy with --from HOST");
+        // The operator must see what they confirm.
+        if !self.yes && io::stdin().is_terminal() {
+            eprintln!("{}", format_plan(name, &plan));
+        } else {
+            output.print_notice(format_plan(name, &plan));
+        }
+        let cause = "nothing was changed; choose a copy with --from HOST";
+        ensure!(!plan.needs_choice, ApiError::refused(cause));
         if !self.yes {
             confirm_recovery(name)?;
         }
         let report =
-            client.recover_volume(name, &plan).map_err(|error| describe_failure(name, &error))?;
+            client.recover_volume(name, &plan).map_err(|error| describe_failure(name, error))?;
         let selector = VolumeSelector { name: plan.new_name.clone(), id: Some(plan.new_volume_id) };
+        output.print_notice(format_args!(
+            "Copying {} to other hosts. Interrupting this command does not end that.",
+            plan.new_name
+        ));
         let next_step = match wait_for_voters(client, &selector, self.allow_single_copy)? {
             REPLICA_COUNT.. => "It has three replicas.\nStart",
             1 if !self.allow_single_copy => {
@@ -85,7 +95,6 @@ fn wait_for_voters(
     allows_single_copy: bool,
 ) -> anyhow::Result<usize> {
     let name = &selector.name;
-    eprintln!("Copying {name} to other hosts. Interrupting this command does not end that.");
     let mut served_at = Instant::now();
     let (mut max_progress, mut advanced_at) = ((0, 0), served_at);
     poll_until(|| {
@@ -117,16 +126,17 @@ fn wait_for_voters(
     })
 }
 
-fn describe_failure(name: &str, error: &ApiError) -> anyhow::Error {
-    match error.outcome {
-        Some(Outcome::Unknown) => anyhow!(
+fn describe_failure(name: &str, error: ApiError) -> ApiError {
+    let message = match error.outcome {
+        Some(Outcome::Unknown) => format!(
             "the outcome is unknown: {error}. {name} may be recovered now or later, but only while \
              that copy is unchanged, and is diverged or finds no majority. Repeating the command is \
              safe"
         ),
-        Some(Outcome::Superseded) => anyhow!("the recovery of {name} was superseded: {error}"),
-        _ => anyhow!("cannot recover {name}, and nothing was changed: {error}"),
-    }
+        Some(Outcome::Superseded) => format!("the recovery of {name} was superseded: {error}"),
+        _ => format!("cannot recover {name}, and nothing was changed: {error}"),
+    };
+    ApiError { message, ..error }
 }
 
 fn confirm_recovery(name: &str) -> anyhow::Result<()> {

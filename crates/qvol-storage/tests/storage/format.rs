@@ -260,3 +260,123 @@ fn write_sample(version: u32) {
     assert!(harness.get_backlog_bytes() > 0, "the last write must be only in the WAL");
     _ = fs::remove_file(path.join(FileId::Reserve.to_string()));
 }
+
+/// Archives sparse directories that lost power under a random load, each with a list of its blocks.
+#[test]
+#[ignore = "run once, and commit the result"]
+fn write_aged_samples() {
+    use std::{collections::BTreeSet, fmt::Write, process::Command};
+
+    use qvol_core::{Query, QueryResult, ReplicaId};
+
+    use crate::harness::SECOND;
+    const DELETED: ReplicaId = ReplicaId(3);
+    const YOUNG: ReplicaId = ReplicaId(4);
+    let output = std::env::var("QVOL_SAMPLE_DIRECTORY").unwrap();
+    for seed in 0..200 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let options = EngineOptions { layout: Layout::Sparse, ..EngineOptions::for_simulation() };
+        LAYOUT.set(Layout::Sparse);
+        let mut harness = Harness::open(SimulatedDisk::new(seed, <_>::default()), options);
+        for replica in [FIRST, SECOND, DELETED] {
+            harness.create_replica(replica).unwrap();
+        }
+        let change = |harness: &mut Harness, replica, blocks, is_data: bool| {
+            let version = harness.get_progress(replica).unwrap().commit_index + 1;
+            let operation = if is_data { build_write(blocks, version) } else { build_zero(blocks) };
+            harness.run_until(Harness::has_credit);
+            harness.apply(replica, operation).unwrap();
+        };
+        for start in (0..2560).step_by(64) {
+            change(&mut harness, FIRST, start..start + 64, true);
+        }
+        change(&mut harness, DELETED, 0..64, true);
+        change(&mut harness, SECOND, 16_000..70_000, false);
+        let step_count = rng.u32(200..300);
+        for step in 0..step_count {
+            if step + 3 == step_count {
+                harness.delete_replica(DELETED);
+                harness.create_replica(YOUNG).unwrap();
+                change(&mut harness, YOUNG, 0..40, true);
+            }
+            let (replica, start) = match rng.u8(..4) {
+                0 => (SECOND, rng.u64(..6) * 16_300 + rng.u64(..200)),
+                _ => (FIRST, rng.u64(..2500)),
+            };
+            let (length, is_data) = match rng.u8(..20) {
+                0 => (rng.u64(1..40), false),
+                1 if replica == SECOND => (rng.u64(256..600), false),
+                2..6 => (rng.u64(8..=64), true),
+                _ => (rng.u64(1..4), true),
+            };
+            change(&mut harness, replica, start..start + length, is_data);
+        }
+        for (index, blocks) in [(1000, 3000..3002), (1001, 3100..3140)] {
+            harness.append_entry(FIRST, build_entry(index, build_write(blocks, index))).unwrap();
+        }
+        harness.sync();
+        (0..rng.u32(..12)).for_each(|_| harness.run_step());
+        let mut disk = harness.engine.into_disk();
+        disk.lose_power();
+
+        let directory = create_directory();
+        for file in BTreeSet::from_iter(disk.list_files().unwrap()) {
+            let (file, length) = file;
+            let target = fs::File::create(directory.path().join(file.to_string())).unwrap();
+            target.set_len(length).unwrap();
+            for (_, offset) in disk.list_pages().into_iter().filter(|(other, _)| *other == file) {
+                let buffer = qvol_storage::Buffer::new(4096);
+                if let Ok(qvol_storage::Response::Data(page)) =
+                    disk.run_blocking(Request::Read { file, offset, buffer })
+                {
+                    std::os::unix::fs::FileExt::write_all_at(&target, &page, offset).unwrap();
+                }
+            }
+        }
+        let (mut harness, mut text) = (Harness::open(disk, options), String::new());
+        assert_eq!(harness.damaged, []);
+        for replica in [FIRST, SECOND, YOUNG] {
+            let mut start = 0;
+            while start < 1 << 20 {
+                let query = Query::Changes {
+                    blocks: start..1 << 20,
+                    excluded_versions: <_>::default(),
+                    max_bytes: 1 << 20,
+                    omits_data: false,
+                };
+                let Ok(QueryResult::Changes { runs, next_block }) =
+                    harness.run_query(replica, query)
+                else {
+                    panic!()
+                };
+                for run in runs {
+                    let is_data = run.content != BlockContent::Zero;
+                    assert!(
+                        !is_data
+                            || run.content
+                                == BlockContent::Data(build_data(run.get_blocks(), run.version))
+                    );
+                    writeln!(
+                        text,
+                        "{} {} {} {} {}",
+                        replica.0,
+                        run.first_block,
+                        run.block_count,
+                        run.version,
+                        u8::from(is_data)
+                    )
+                    .unwrap();
+                }
+                start = next_block;
+            }
+        }
+        fs::write(directory.path().join("blocks.txt"), text).unwrap();
+        let status = Command::new("tar")
+            .args(["--create", "--sparse", "--gzip", "--numeric-owner", "--file"])
+            .arg(format!("{output}/aged-{seed}.tar.gz"))
+            .arg(".")
+            .current_dir(directory.path())
+            .status();
+        assert!(status.unwrap().success());
+    }
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use arbitrary::{Result, Unstructured};
 use qvol_core::*;
 use qvol_storage::{
-    Engine, EngineOptions, FileId, OpenError, SectorDefect, SimulatedDisk, SimulatedDiskOptions,
+    MappedEngine, EngineOptions, FileId, OpenError, SectorDefect, SimulatedDisk, SimulatedDiskOptions,
 };
 
 const REPLICA: ReplicaId = ReplicaId(1);
@@ -19,7 +19,7 @@ thread_local! {
     static ORIGINAL: SimulatedDisk = build_disk();
 }
 
-fn run_steps(engine: &mut Engine<SimulatedDisk>, now: &mut Duration, step_count: usize) {
+fn run_steps(engine: &mut MappedEngine<SimulatedDisk>, now: &mut Duration, step_count: usize) {
     for _ in 0..step_count {
         engine.submit();
         let deadline = engine.get_disk().get_next_deadline().unwrap_or(*now);
@@ -32,7 +32,7 @@ fn run_steps(engine: &mut Engine<SimulatedDisk>, now: &mut Duration, step_count:
 fn build_disk() -> SimulatedDisk {
     let options = EngineOptions::for_simulation();
     let disk = SimulatedDisk::new(1, SimulatedDiskOptions::default());
-    let (mut engine, mut now) = (Engine::open(disk, options).unwrap(), Duration::ZERO);
+    let (mut engine, mut now) = (MappedEngine::open(disk, options).unwrap(), Duration::ZERO);
     engine.create_replica(REPLICA).unwrap();
     for index in 1..=6 {
         let data = BlockData::new(vec![index as u8; BLOCK_SIZE].into());
@@ -84,7 +84,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let mut input = Unstructured::new(&data[..data.len().min(256)]);
     let mut disk = ORIGINAL.with(SimulatedDisk::clone);
     while !input.is_empty() && damage_batch(&mut disk, &mut input).is_ok() {}
-    let mut engine = match Engine::open(disk, EngineOptions::for_simulation()) {
+    let mut engine = match MappedEngine::open(disk, EngineOptions::for_simulation()) {
         Err(OpenError::Undecodable { .. }) => return,
         result => result.unwrap(),
     };

@@ -67,10 +67,12 @@ pub fn build_status(
     problems.extend(risks::diagnose_certificates(survey, &node, own_expiries));
     problems.extend(risks::diagnose_clocks(survey));
     mixed_versions::diagnose_versions(survey, &mut problems);
+    let imports = crate::imports::list_imports(survey);
+    problems.extend(imports.iter().filter_map(crate::imports::diagnose_import));
     qualify_actions(&mut problems);
     problems.sort_by_key(|problem| (problem.severity, problem.kind, Reverse(problem.age_seconds)));
     resyncs.sort_by_key(|resync| !resync.progress.is_running);
-    StatusReport { node, store, hosts, volumes: counts, resyncs, problems }
+    StatusReport { node, store, hosts, volumes: counts, resyncs, imports, problems }
 }
 
 /// Marks the advice that another of `problems` keeps from working.
@@ -99,9 +101,10 @@ impl Problem {
             | IncompatibleVersion => Severity::Critical,
             HostUnreachable | PathFailing | HostSlow | HostFull | DiskCopied | MarkerUnwritable
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
-            | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | LeftoverVolume
-            | VolumeDegraded | NodeIsolated | DiskSpaceLow | CertificateExpiring | ClockWrong
-            | MajorityInOneRack | MigrationBlocked | UntaggedWriter => Severity::Warning,
+            | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | ImportBlocked
+            | LeftoverVolume | VolumeDegraded | NodeIsolated | DiskSpaceLow
+            | CertificateExpiring | ClockWrong | MajorityInOneRack | MigrationBlocked
+            | UntaggedWriter => Severity::Warning,
             VolumeRebuilding | HostDraining | EmptyHostUnreachable | MigrationDeclared => {
                 Severity::Info
             }

@@ -17,6 +17,8 @@ pub struct StatusReport {
     pub volumes: VolumeCounts,
     /// Running ones first.
     pub resyncs: Vec<ResyncReport>,
+    /// Empty once all data of earlier releases is converted.
+    pub imports: Vec<crate::ImportReport>,
     /// The most severe first.
     pub problems: Vec<Problem>,
 }
@@ -337,6 +339,7 @@ pub enum ProblemKind {
     UntaggedWriter,
     ReplicaRetained,
     DrainBlocked,
+    ImportBlocked,
     LeftoverVolume,
     VolumeDegraded,
     MajorityInOneRack,

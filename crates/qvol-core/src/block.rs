@@ -162,6 +162,8 @@ pub enum BlockContent {
     Zero,
     /// The data of this version failed its checksum. An older version must not be served instead.
     Corrupt,
+    /// The device failed to read it, so it may still be intact. In all else it counts as corrupt.
+    Unreadable,
 }
 
 /// Consecutive blocks that share a version.
@@ -208,8 +210,44 @@ impl BlockRun {
     /// Whether a block's legacy checksum cannot show that it is intact, so that only other copies can:
     /// it is from a last WAL batch of data directory version 1, or the device may have zeroed it.
     pub fn is_unconfirmed(&self) -> bool {
-        self.list_legacy_blocks()
-            .any(|(checksum, block)| checksum != checksum.to_confirmed() || block == ZERO_BLOCK)
+        self.list_legacy_blocks().any(|(checksum, block)| checksum.needs_confirmation(block))
+    }
+
+    /// Whether it is unconfirmed, and was copied from another replica.
+    pub(crate) fn is_second_hand(&self) -> bool {
+        self.list_legacy_blocks().any(|(checksum, _)| checksum == checksum.to_second_hand())
+    }
+
+    /// Splits off the unconfirmed blocks, and gives all other legacy blocks new checksums.
+    pub fn renew_confirmed_checksums(self) -> Vec<Self> {
+        if !self.is_well_formed() || self.list_legacy_blocks().next().is_none() {
+            return vec![self];
+        }
+        let blocks =
+            Vec::from_iter(self.list_blocks().map(|it| (it.first_block, it.is_unconfirmed())));
+        let build_part = |group: &[(u64, bool)]| {
+            let (first_block, is_unconfirmed) = group[0];
+            let part = self.slice(first_block..first_block + group.len() as u64);
+            if is_unconfirmed { part } else { part.renew_checksums() }
+        };
+        blocks.chunk_by(|left, right| left.1 == right.1).map(build_part).collect()
+    }
+
+    /// Returns what another replica stores of it. Its unconfirmed blocks are second-hand there.
+    pub(crate) fn into_copies(self) -> Vec<Self> {
+        let mut runs = self.renew_confirmed_checksums();
+        for run in &mut runs {
+            if let BlockContent::Data(data) = &mut run.content {
+                let legacy = data.checksums.iter_mut().filter(|checksum| checksum.is_legacy());
+                legacy.for_each(|checksum| *checksum = checksum.to_second_hand());
+            }
+        }
+        runs
+    }
+
+    /// Returns one run for each block.
+    pub(crate) fn list_blocks(&self) -> impl Iterator<Item = Self> {
+        self.get_blocks().map(|block| self.slice(block..block + 1))
     }
 
     /// Returns the run with new checksums, if it is confirmed and zeroes would pass a legacy one.
@@ -237,7 +275,11 @@ impl BlockRun {
     }
 
     pub fn is_corrupt(&self) -> bool {
-        matches!(self.content, BlockContent::Corrupt)
+        matches!(self.content, BlockContent::Corrupt | BlockContent::Unreadable)
+    }
+
+    pub fn is_unreadable(&self) -> bool {
+        self.content == BlockContent::Unreadable
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {
@@ -246,7 +288,7 @@ impl BlockRun {
                 BlockContent::Data(data) => {
                     data.is_well_formed() && data.get_block_count() == self.block_count
                 }
-                BlockContent::Zero | BlockContent::Corrupt => true,
+                BlockContent::Zero | BlockContent::Corrupt | BlockContent::Unreadable => true,
             }
     }
 

@@ -26,6 +26,8 @@ impl BlockChecksum {
     const UNCONFIRMED_CRC32C: u8 = 2;
     /// Of any other write in a last WAL batch of version 1. Reads compare its copies; a takeover does not.
     const UNPROVEN_CRC32C: u8 = 3;
+    /// Of an unconfirmed block that a resync or a repair has copied. It is no evidence beside its source.
+    const SECOND_HAND_CRC32C: u8 = 4;
 
     pub fn compute(block: &[u8]) -> Self {
         Self::from_parts(Self::XXH3, XxHash3_64::oneshot(block) as u32)
@@ -62,6 +64,16 @@ impl BlockChecksum {
     /// `self` must be a legacy checksum.
     pub fn to_unproven(self) -> Self {
         Self::from_parts(Self::UNPROVEN_CRC32C, self.0 as u32)
+    }
+
+    /// `self` must be a legacy checksum.
+    pub(crate) fn to_second_hand(self) -> Self {
+        Self::from_parts(Self::SECOND_HAND_CRC32C, self.0 as u32)
+    }
+
+    /// Whether only other copies can show that `block`, which matches, is intact.
+    pub(crate) fn needs_confirmation(self, block: &[u8]) -> bool {
+        self.is_legacy() && (self != self.to_confirmed() || block == [0; crate::BLOCK_SIZE])
     }
 
     pub(crate) fn to_confirmed(self) -> Self {

@@ -92,15 +92,15 @@ pub use protocol::writer::{
 };
 pub use selector::VolumeSelector;
 pub use settings::{ResyncLimits, Settings};
-pub use shard::{RecordError, Shard, ShardOptions, VersionList};
+pub use shard::{ImportChunk, RecordError, Shard, ShardOptions, VersionList};
 pub use status::{
-    AttachmentStatus, CertificateExpiry, ClosedListener, Counters, HostStatus, IncompatiblePeer,
-    MemberState, MemberStatus, ReplicaCondition, ReplicaStatus, ResyncStatus, ShardState,
-    TombstoneCounts, VolumeState, VolumeStatus,
+    AttachmentStatus, CertificateExpiry, ClosedListener, Counters, HostStatus, ImportState,
+    ImportStatus, IncompatiblePeer, MemberState, MemberStatus, ReplicaCondition, ReplicaStatus,
+    ResyncStatus, ShardState, TombstoneCounts, VolumeState, VolumeStatus,
 };
 pub use storage::{
-    DiskSpace, Priority, Progress, Query, QueryResult, REQUEST_COST, RecordKey, Storage,
-    StorageError, StorageEvent, WalPosition,
+    DiskSpace, IMPORT_CHUNK_BYTES, ImportProgress, Priority, Progress, Query, QueryResult,
+    REQUEST_COST, RecordKey, Storage, StorageError, StorageEvent, WalPosition,
 };
 pub use witness::{DiskHistory, DiskPosition};
 

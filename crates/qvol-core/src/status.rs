@@ -194,6 +194,7 @@ pub struct ReplicaStatus {
     /// How long the replica has had no controller that makes progress.
     pub controller_absence: Option<Duration>,
     pub resync: Option<ResyncStatus>,
+    pub import: Option<ImportStatus>,
 }
 
 impl ReplicaStatus {
@@ -225,6 +226,27 @@ impl ReplicaStatus {
             config.has_quorum(|member| voting.clone().any(|copy| copy.replica == member.replica))
         })
     }
+}
+
+/// What is left of converting a replica that an earlier release wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ImportStatus {
+    pub state: ImportState,
+    /// An estimate of the data that is still in the earlier release's files.
+    pub remaining_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportState {
+    /// For the volume's earlier replicas, or for the disk's other imports.
+    Waiting,
+    Copying,
+    Comparing,
+    /// A block is unreadable, or differs from another replica's.
+    Blocked,
+    /// All is copied, and some blocks are still [unconfirmed](crate::BlockRun::is_unconfirmed).
+    Confirming,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

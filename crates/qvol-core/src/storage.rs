@@ -146,6 +146,20 @@ pub struct DiskSpace {
     pub is_full: bool,
 }
 
+/// The most data that one call of [`Storage::import_blocks`] takes.
+pub const IMPORT_CHUNK_BYTES: u32 = 1 << 20;
+
+/// What a replica still has in the files of an earlier release. Queries see those blocks like any other.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ImportProgress {
+    /// From the cursor to the last such block. It is not empty.
+    pub blocks: Range<u64>,
+    /// An estimate of the data in those files.
+    pub remaining_bytes: u64,
+    /// False while the next chunk has to wait for space, or for earlier ones to be freed.
+    pub has_room: bool,
+}
+
 /// Who waits for an entry, a repair or a query.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
@@ -178,9 +192,6 @@ pub trait Storage {
     /// which has not been read yet.
     /// Its files may be of different ages, so all that is known of its versions is `max_version`.
     fn clear_damage(&mut self, replica: ReplicaId, max_version: LogIndex);
-    /// Says that another replica has all blocks, so that those with outdated metadata become corrupt,
-    /// even if their data matches it. A start or [`Self::clear_damage`] forgets that.
-    fn limit_salvage(&mut self, _replica: ReplicaId) {}
     /// Ends the effect of [`Self::clear_damage`]: lost metadata of any age damages the replica again.
     /// That waits until the pages which it has rewritten are on disk. Does nothing if there is no such effect.
     fn end_salvage(&mut self, _replica: ReplicaId) {}
@@ -237,7 +248,8 @@ pub trait Storage {
     }
     /// Starts writing a large payload to unused space, ahead of the mutation that names it, so that
     /// the mutations after that one do not wait for the payload. This is no mutation, and it may be
-    /// repeated or left unused. The payload is identified by the address of its bytes.
+    /// repeated or left unused. The payload is identified by the address of its bytes. Consecutive
+    /// mutations may each name a part of it, from its start on.
     ///
     /// Returns false while the write runs; ask again after [`Self::complete`].
     fn stage_data(&mut self, _replica: ReplicaId, _first_block: u64, _data: &BlockData) -> bool {
@@ -269,6 +281,21 @@ pub trait Storage {
     ) -> Result<(), StorageError>;
     /// Adds the indexes `1..=index` to [`Progress::applied`]. `index` is at most the commit index.
     fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex);
+
+    /// Returns `None` if the replica has nothing to import.
+    fn get_import_progress(&self, _replica: ReplicaId) -> Option<ImportProgress> {
+        None
+    }
+    /// Stores `runs` as [`Self::repair_blocks`] does, even on a full disk, and moves the cursor to the
+    /// end of `blocks`. They start at the cursor, and `runs` are all their [`Query::Changes`].
+    fn import_blocks(
+        &mut self,
+        _replica: ReplicaId,
+        _blocks: Range<u64>,
+        _runs: Vec<BlockRun>,
+    ) -> Result<(), StorageError> {
+        Err(StorageError::Unavailable)
+    }
 
     fn get_progress(&self, replica: ReplicaId) -> Option<&Progress>;
     /// Returns the tail in index order. A write whose data has become unreadable has no bytes.

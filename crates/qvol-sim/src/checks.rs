@@ -157,7 +157,7 @@ impl World {
                         .extend(decode_sectors(&data.bytes, block.first_block * SECTORS_PER_BLOCK));
                 }
                 BlockContent::Zero => stored.extend([0; SECTORS_PER_BLOCK as usize]),
-                BlockContent::Corrupt => {
+                BlockContent::Corrupt | BlockContent::Unreadable => {
                     panic!("every copy of block {} is corrupt", block.first_block)
                 }
             }

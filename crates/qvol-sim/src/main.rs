@@ -4,7 +4,6 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use qvol_sim::{Failure, FleetOptions, Plan, Scenario, StorageKind, Summary, run_plan, run_seeds};
-use qvol_storage::Layout;
 use rayon::prelude::*;
 
 const BATCH_SIZE: usize = 2000;
@@ -25,7 +24,7 @@ enum Command {
         first_seed: u64,
         #[arg(long, default_value_t = 1000)]
         seed_count: u64,
-        /// By default every fourth seed runs on the sparse engine, and every eighth on the mapped one.
+        /// By default three seeds in eight run on the engine.
         #[arg(long)]
         storage: Option<Storage>,
     },
@@ -41,19 +40,16 @@ enum Command {
 enum Storage {
     /// `MemoryStorage`, with latency and the weakest behavior that the crash contract allows.
     Model,
-    /// The engine of sparse files, on a simulated disk with torn writes.
+    /// The storage engine, on a simulated disk with torn writes.
     Engine,
-    /// The engine of the mapped layout, on such a disk.
-    Mapped,
 }
 
 fn build_plan(seed: u64, storage: Option<Storage>, is_tracing: bool) -> Plan {
     let mut plan = Plan::new(seed);
     if let Some(storage) = storage {
-        (plan.world.storage, plan.world.engine.layout) = match storage {
-            Storage::Model => (StorageKind::Model, Layout::Sparse),
-            Storage::Engine => (StorageKind::Engine, Layout::Sparse),
-            Storage::Mapped => (StorageKind::Engine, Layout::Mapped),
+        plan.world.storage = match storage {
+            Storage::Model => StorageKind::Model,
+            Storage::Engine => StorageKind::Engine,
         };
     }
     plan.world.is_tracing = is_tracing;

@@ -7,14 +7,14 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Buffer, Disk, DiskError, FORMAT_VERSION, FileId, LEGACY_FORMAT_VERSION,
-    LEGACY_MAPPED_FORMAT_VERSION, MAPPED_FORMAT_VERSION, OpenError,
-    UNEXTENDED_MAPPED_FORMAT_VERSION,
+    Buffer, CHECKPOINT_VERSION, Disk, DiskError, FileId, OpenError,
     blocking::{read_sectors, sync_file, write_durably},
     buffer::Arena,
-    format_1,
     frame::{DecodeError, Frame, VerifiedFrame},
-    legacy_checkpoints::{collect_entries, invalidate_differences, read_wal_entries},
+    import::{
+        format_1,
+        legacy_checkpoints::{collect_entries, invalidate_differences, read_wal_entries},
+    },
     mutation::{Mutation, Payload},
     replica_log::ReplicaState,
     state::State,
@@ -59,12 +59,11 @@ impl StoredCheckpoint {
     pub fn read(
         disk: &mut impl Disk,
         files: &BTreeMap<FileId, u64>,
-        expected_version: u32,
     ) -> Result<Option<Self>, OpenError> {
         let (mut copies, mut read_error) = (Vec::new(), None);
         for copy in 0..2 {
             let Some(&length) = files.get(&FileId::Checkpoint(copy)) else { continue };
-            match Self::read_copy(disk, copy, length, expected_version) {
+            match Self::read_copy(disk, copy, length) {
                 Err(error @ OpenError::Disk(DiskError::Failed(_))) => read_error = Some(error),
                 result => copies.extend(result?),
             }
@@ -86,12 +85,7 @@ impl StoredCheckpoint {
         Ok(Some(checkpoint))
     }
 
-    fn read_copy(
-        disk: &mut impl Disk,
-        copy: u8,
-        length: u64,
-        expected_version: u32,
-    ) -> Result<Option<Self>, OpenError> {
+    fn read_copy(disk: &mut impl Disk, copy: u8, length: u64) -> Result<Option<Self>, OpenError> {
         let file = FileId::Checkpoint(copy);
         // After a crash of the process alone, what can be read may not be durable.
         sync_file(disk, file)?;
@@ -103,8 +97,8 @@ impl StoredCheckpoint {
                 false => Err(DiskError::Failed(format!("{file} is unreadable")).into()),
             };
         };
-        let (frame, payload_state) = decode_copy(&verified, expected_version, &unreadable_ranges)
-            .map_err(|error| error.for_file(file))?;
+        let (frame, payload_state) =
+            decode_copy(&verified, &unreadable_ranges).map_err(|error| error.for_file(file))?;
         Ok(Some(Self {
             format_version: verified.format_version,
             salt: verified.salt,
@@ -145,7 +139,7 @@ impl StoredCheckpoint {
         self.frame.header
     }
 
-    /// Returns the part that only the mapped layout has.
+    /// Returns `None` for a checkpoint of the sparse layout.
     pub fn get_layout(&self) -> Option<&[u8]> {
         self.frame.mutations.iter().find_map(|mutation| match mutation {
             Mutation::RestoreLayout(bytes) => Some(&bytes[..]),
@@ -182,15 +176,14 @@ impl StoredCheckpoint {
     }
 }
 
-/// Decodes a checkpoint of `expected_version`, or of an earlier version of the same layout.
+/// Decodes a checkpoint of any released version.
 fn decode_copy(
     verified: &VerifiedFrame,
-    expected_version: u32,
     unreadable_ranges: &RangeSet<usize>,
 ) -> Result<(Frame<CheckpointHeader>, PayloadState), DecodeError> {
     let (version, arena) = (verified.format_version, &mut Arena::new(0));
-    let (frame, payload_hash) = match (expected_version, version) {
-        (FORMAT_VERSION, format_1::VERSION) => {
+    let (frame, payload_hash) = match version {
+        format_1::VERSION => {
             let convert = |header: format_1::CheckpointHeader| CheckpointHeader {
                 number: header.number,
                 wal_bytes: header.wal_bytes,
@@ -198,19 +191,14 @@ fn decode_copy(
             };
             (verified.decode(version, unreadable_ranges, arena)?.map_header(convert), None)
         }
-        (FORMAT_VERSION, LEGACY_FORMAT_VERSION)
-        | (MAPPED_FORMAT_VERSION, LEGACY_MAPPED_FORMAT_VERSION) => {
-            (verified.decode(version, unreadable_ranges, arena)?, None)
-        }
-        _ => {
-            let is_unextended = (expected_version, version)
-                == (MAPPED_FORMAT_VERSION, UNEXTENDED_MAPPED_FORMAT_VERSION);
-            let version = if is_unextended { version } else { expected_version };
+        2 | 3 => (verified.decode(version, unreadable_ranges, arena)?, None),
+        4 | 5 | CHECKPOINT_VERSION => {
             let frame: Frame<(CheckpointHeader, u64)> =
                 verified.decode(version, unreadable_ranges, arena)?;
             let (header, payload_hash) = frame.header;
             (frame.map_header(|_| header), Some(payload_hash))
         }
+        _ => return Err(DecodeError::Version(version)),
     };
     let state = match payload_hash {
         Some(hash) if hash == frame.hash_payloads(verified.salt) => PayloadState::Whole,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use qvol_core::{MAX_VOLUME_BYTES, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Buffer, MAPPED_DIRECTORY_VERSION, MIN_WAL_BYTES};
+use crate::{Buffer, DIRECTORY_VERSION, MIN_WAL_BYTES};
 
 /// The unit that a device writes atomically, and in which it fails.
 pub const SECTOR_SIZE: usize = 512;
@@ -19,9 +19,7 @@ pub const DATA_FILE_BLOCKS: u64 = 15 << 26;
 /// A data directory has this many data files from its start, and so holds up to 240 TiB.
 pub const DATA_FILE_COUNT: u8 = 64;
 
-/// One of the two files in which a replica's block can be, at the same offset in either.
-///
-/// A large write goes to the side that does not hold the old data, so it needs no copy in the WAL.
+/// One of the two sparse files in which a replica's block can be, at the same offset in either.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Side {
     A,
@@ -30,10 +28,6 @@ pub enum Side {
 
 impl Side {
     pub const BOTH: [Self; 2] = [Self::A, Self::B];
-
-    pub fn get_opposite(self) -> Self {
-        Self::BOTH[1 - self as usize]
-    }
 }
 
 /// Names a file of the data directory.
@@ -42,9 +36,9 @@ pub enum FileId {
     Wal,
     /// Copy 0 or 1 of the checkpoint.
     Checkpoint(u8),
-    /// Reserved space, which is released when the file system is full.
+    /// Reserved space of the sparse layout. A start removes it.
     Reserve,
-    /// The version and checksum of each block of a replica.
+    /// The version and checksum of each block of a replica that is not imported yet.
     Table(ReplicaId),
     Blocks(ReplicaId, Side),
     /// [`DATA_FILE_BLOCKS`] addresses of the mapped layout, which hold blocks and map pages.
@@ -117,18 +111,11 @@ pub enum Request {
     Write { file: FileId, offset: u64, buffers: Vec<Bytes>, is_durable: bool },
     /// Makes the file's completed writes durable. Succeeds if the file is missing.
     Sync { file: FileId },
-    /// Creates the file if it is missing, adds a zero byte, syncs it, and returns [`Response::Length`].
-    GrowAndSync { file: FileId },
     /// Frees byte ranges, which then read as zeroes, and syncs the file. Succeeds if it is missing.
     Punch { file: FileId, ranges: Vec<Range<u64>> },
-    /// Creates the file and reserves `length` bytes for it.
-    Allocate { file: FileId, length: u64 },
     /// Creates the file if it is missing, and durably allocates `bytes`, so that writes to them need
     /// no more space. It changes no content, and extends the file unless `keeps_length` is set.
     Preallocate { file: FileId, bytes: Range<u64>, keeps_length: bool },
-    /// Asks for these byte ranges to be allocated compactly, because they are about to be written.
-    /// It may create the files, changes no content, and leaves errors to the writes.
-    AllocateRanges { ranges: Vec<(FileId, Range<u64>)> },
     /// Shortens the file to `length` bytes.
     Truncate { file: FileId, length: u64 },
     /// Succeeds if the file is missing.
@@ -149,14 +136,12 @@ impl Request {
             Self::Read { file, .. }
             | Self::Write { file, .. }
             | Self::Sync { file }
-            | Self::GrowAndSync { file }
             | Self::Punch { file, .. }
-            | Self::Allocate { file, .. }
             | Self::Preallocate { file, .. }
             | Self::Truncate { file, .. }
             | Self::Remove { file }
             | Self::RemoveStep { file, .. } => Some(*file),
-            Self::AllocateRanges { .. } | Self::MeasureSpace | Self::Sleep { .. } => None,
+            Self::MeasureSpace | Self::Sleep { .. } => None,
         }
     }
 }
@@ -221,7 +206,7 @@ pub trait Disk {
     fn poll(&mut self, now: Duration);
     fn pop_completion(&mut self) -> Option<(usize, DiskResult)>;
 
-    /// Runs `request` to completion. Only [`crate::Engine::open`] calls this and the methods below.
+    /// Runs `request` to completion. Only [`crate::MappedEngine::open`] calls this and the methods below.
     fn run_blocking(&mut self, request: Request) -> DiskResult;
     /// Blocks until a started request may have completed, and collects it as [`Disk::poll`] does.
     fn wait_for_completion(&mut self);
@@ -255,7 +240,7 @@ pub enum OpenError {
     NotEmpty { path: PathBuf, entry: String },
     #[error(
         "data directory {path} has format version {version}, but this qvol reads versions \
-         up to {MAPPED_DIRECTORY_VERSION}; run the qvol version that wrote it"
+         up to {DIRECTORY_VERSION}; run the qvol version that wrote it"
     )]
     UnsupportedFormat { path: PathBuf, version: u32 },
     #[error(

@@ -13,9 +13,6 @@ use crate::{
     Buffer, Disk, DiskError, DiskResult, FileId, PageErrors, Request, Response,
     blocking::{FAILURE_TIMEOUT, LONG_RETRY_DELAYS, MIN_FAILURE_COUNT, SHORT_RETRY_DELAYS},
     flow::{IoClass, IoScheduler, SplitWrite},
-    mutation::{Mutation, ReplicaMutation},
-    replica_log::ReplicaState,
-    state::State,
     wal::Wal,
 };
 
@@ -25,9 +22,6 @@ const MIN_PROBED_DELAY: Duration = Duration::from_secs(1);
 /// This many successful probes in a row, each between two failures, rule out an outage of the device.
 const MIN_PROBE_COUNT: u32 = 2;
 
-/// Shorter failures of the WAL may be sporadic, and must not excuse a file that fails for good.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
-
 /// Failures of one kind of write, with no success between them.
 #[derive(Default)]
 pub struct FailureStreak {
@@ -36,7 +30,6 @@ pub struct FailureStreak {
     /// Sorted. They wait for a stalled WAL whose failures count as permanent.
     unwritable_replicas: Vec<ReplicaId>,
     is_lasting: bool,
-    has_probed: bool,
 }
 
 impl FailureStreak {
@@ -47,32 +40,6 @@ impl FailureStreak {
     /// Whether the failures have lasted longer than a device's reset does.
     pub fn is_lasting(&self) -> bool {
         self.is_lasting
-    }
-
-    pub fn is_outage(&self, now: Duration) -> bool {
-        self.get_duration(now) >= MIN_OUTAGE_DURATION
-    }
-
-    fn get_duration(&self, now: Duration) -> Duration {
-        if self.count == 0 { Duration::ZERO } else { now.saturating_sub(self.start_time) }
-    }
-
-    /// Returns mutations without effect, once, before the failures of a write-back count as permanent.
-    /// If the WAL cannot take them either, the whole device has an outage, and no file is at fault.
-    pub fn take_probes(
-        &mut self,
-        now: Duration,
-        state: &State<impl ReplicaState>,
-    ) -> Vec<Mutation> {
-        if self.get_duration(now) < FAILURE_TIMEOUT / 2 || mem::replace(&mut self.has_probed, true)
-        {
-            return Vec::new();
-        }
-        let is_dirty = |id: &ReplicaId| {
-            state.get_healthy_replica(*id).is_some_and(|it| it.get_oldest_generation().is_some())
-        };
-        let replicas = state.list_replicas().into_iter().filter(is_dirty);
-        replicas.map(|id| Mutation::Replica(id, ReplicaMutation::RaiseMaxVersion(0))).collect()
     }
 
     /// Returns [`Self::is_lasting`].
@@ -91,17 +58,6 @@ impl FailureStreak {
         if self.record_failure(now) {
             self.unwritable_replicas = wal.list_unsynced_replicas();
         }
-    }
-
-    /// Records a failed write of the sparse layout's WAL or checkpoint. Returns the replicas to damage.
-    pub fn record_log_failure(
-        &mut self,
-        now: Duration,
-        wal: &Wal,
-        state: &State<impl ReplicaState>,
-    ) -> Vec<ReplicaId> {
-        self.record_wal_failure(now, wal);
-        if self.is_lasting && !wal.is_writing() { state.list_replicas() } else { Vec::new() }
     }
 }
 
@@ -126,8 +82,6 @@ pub struct ReadSubject {
     pub replica: Option<ReplicaId>,
     pub is_metadata: bool,
     pub is_write_back: bool,
-    /// The read includes pages that are not in use, so its error is returned without a repetition.
-    pub has_unused_pages: bool,
 }
 
 /// Why an engine started a request.
@@ -167,9 +121,7 @@ impl Read {
                     buffer: Buffer::new(self.length),
                 });
             }
-            (ReadStage::Reading, Err(error @ (DiskError::Failed(_) | DiskError::Missing(_))))
-                if !self.subject.has_unused_pages =>
-            {
+            (ReadStage::Reading, Err(error @ (DiskError::Failed(_) | DiskError::Missing(_)))) => {
                 tracing::warn!(reason = %error, offset, "a read failed");
                 if error.is_device_failure()
                     && let Some(duration) = self

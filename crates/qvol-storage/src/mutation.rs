@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     FileId, Side,
-    table::{Summary, SyncedFiles},
-    write_counts::WriteCounts,
+    import::table::{Summary, SyncedFiles, WriteCounts},
 };
 
 pub const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
@@ -21,6 +20,7 @@ pub const MAX_BLOCK_COUNT: u64 = MAX_VOLUME_BYTES / BLOCK_BYTES;
 /// Where a payload was written instead of the WAL. The order of the variants is part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Placement {
+    /// Only a frame that the sparse engine wrote has a side.
     SideA,
     SideB,
     /// The address of its first block in the data files of the mapped layout.
@@ -64,10 +64,6 @@ pub struct Payload {
 }
 
 impl Payload {
-    pub fn get_side(&self) -> Option<Side> {
-        self.placement?.get_side()
-    }
-
     pub fn get_length(&self) -> usize {
         self.checksums.len() * BLOCK_SIZE
     }
@@ -169,7 +165,9 @@ impl From<BlockRun> for Change {
         let content = match content {
             BlockContent::Data(data) => data.into(),
             BlockContent::Zero => ChangeContent::Zero { block_count },
-            BlockContent::Corrupt => ChangeContent::Corrupt { block_count },
+            BlockContent::Corrupt | BlockContent::Unreadable => {
+                ChangeContent::Corrupt { block_count }
+            }
         };
         Self { first_block, version, content }
     }
@@ -219,15 +217,15 @@ pub enum ReplicaMutation {
     RestoreProgress(Box<Progress>),
     /// Only in a checkpoint.
     RestoreSummary(Box<Summary>),
-    /// Only in a checkpoint.
+    /// Only in a checkpoint of the sparse layout. It has no effect.
     RestoreUnusedBlocks(Box<[RangeSet<u64>; 2]>),
     /// Only in a checkpoint.
     RestoreSyncedFiles(SyncedFiles),
-    /// The table may be newer than its summary, and then a read would prefer an older dirty write.
+    /// It has no effect.
     RaiseMaxVersion(LogIndex),
     /// Only in a checkpoint. See [`qvol_core::Storage::has_mutation_gap`].
     RestoreMutationGap,
-    /// Only in a checkpoint.
+    /// Only in a checkpoint of the sparse layout. It has no effect.
     RestoreUnexaminedBlocks(Box<RangeSet<u64>>),
     /// See [`qvol_core::Storage::end_salvage`].
     EndSalvage,
@@ -235,6 +233,8 @@ pub enum ReplicaMutation {
     RestoreWriteCounts(WriteCounts),
     /// Only in a checkpoint. See [`qvol_core::Storage::get_last_committed_entry`].
     RestoreLastCommittedEntry(Epoch, LogIndex),
+    /// All blocks before this one are copied from the sparse files.
+    AdvanceImport(u64),
 }
 
 impl Mutation {

@@ -55,10 +55,8 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
 
     /// Applies a mutation that only the layout knows, or its part of `ClearDamage`.
     fn apply_to_layout(&mut self, mutation: ReplicaMutation);
-    /// Notes that a restart within `generation` may need the data of `change` where it is placed.
-    fn reserve_placement(&mut self, _change: &Change, _generation: Generation) {}
-    /// Notes that the placed data of `change`, which is being replayed, was durable.
-    fn require_placed_data(&mut self, _change: &Change) {}
+    /// Returns the mutations that rebuild what [`Self::apply_to_layout`] has applied.
+    fn build_layout_image(&self) -> Vec<ReplicaMutation>;
 
     /// Calls `report_bypass` with each range that enters the blocks and whose data bypassed the WAL.
     fn apply(
@@ -89,7 +87,6 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
                 self.apply_to_layout(mutation);
             }
             ReplicaMutation::Append(epoch, change) => {
-                self.reserve_placement(&change, generation);
                 self.tail.insert(change.version, (epoch, change));
             }
             ReplicaMutation::DropEntry(index) => _ = self.tail.remove(&index),
@@ -100,7 +97,6 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
                 }
             }
             ReplicaMutation::Repair(change) => {
-                self.reserve_placement(&change, generation);
                 insert_change(self, &change);
             }
             ReplicaMutation::MarkComplete(index) => {
@@ -111,9 +107,8 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
         }
     }
 
-    /// Returns the mutations that rebuild everything but the blocks, and carries the tail's
-    /// reservations into `next_generation`.
-    fn take_state_image(&mut self, next_generation: Generation) -> Vec<ReplicaMutation> {
+    /// Returns the mutations that rebuild everything but the blocks.
+    fn build_state_image(&self) -> Vec<ReplicaMutation> {
         let progress = ReplicaMutation::RestoreProgress(Box::new(self.progress.clone()));
         let mut mutations = vec![ReplicaMutation::Create, progress];
         mutations.extend(self.damage.clone().map(ReplicaMutation::MarkDamaged));
@@ -121,10 +116,9 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
         if let Some((epoch, index)) = self.last_committed_entry {
             mutations.push(ReplicaMutation::RestoreLastCommittedEntry(epoch, index));
         }
-        for (epoch, change) in self.tail.values().cloned().collect::<Vec<_>>() {
-            self.reserve_placement(&change, next_generation);
-            mutations.push(ReplicaMutation::Append(epoch, change));
-        }
+        let tail = self.tail.values().cloned();
+        mutations.extend(tail.map(|(epoch, change)| ReplicaMutation::Append(epoch, change)));
+        mutations.extend(self.build_layout_image());
         mutations
     }
 }

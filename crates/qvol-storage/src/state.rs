@@ -13,11 +13,10 @@ use crate::{
     blocking::SectorReader,
     buffer::Arena,
     mutation::{Mutation, ReplicaMutation},
-    replica::Replica,
     replica_log::{Generation, ReplicaState},
 };
 
-pub struct State<R = Replica> {
+pub struct State<R> {
     pub records: BTreeMap<RecordKey, Bytes>,
     pub replicas: BTreeMap<ReplicaId, R>,
     /// The generation that receives mutations.
@@ -32,13 +31,6 @@ impl<R> Default for State<R> {
     fn default() -> Self {
         let (records, replicas, ending_salvages, deletions) = Default::default();
         Self { records, replicas, generation: 0, ending_salvages, deletions }
-    }
-}
-
-impl State {
-    pub fn has_dirty_changes(&self) -> bool {
-        let mut overlays = self.replicas.values().flat_map(|replica| &replica.overlays);
-        overlays.any(|(_, overlay)| overlay.get_change_count() > 0)
     }
 }
 
@@ -112,12 +104,8 @@ impl<R: ReplicaState> State<R> {
         }
     }
 
-    /// Removes a replica whose deletion is at or below `durable_position`, and returns its id.
-    pub fn pop_deleted_replica(&mut self, durable_position: WalPosition) -> Option<ReplicaId> {
-        self.take_deleted_replica(durable_position).map(|(id, _)| id)
-    }
-
-    /// As [`Self::pop_deleted_replica`], but also returns the replica, if its deletion is the first.
+    /// Removes a replica whose deletion is at or below `durable_position`. Returns its id, and the
+    /// replica itself if that deletion is its first.
     pub fn take_deleted_replica(
         &mut self,
         durable_position: WalPosition,
@@ -177,20 +165,13 @@ impl<R: ReplicaState> State<R> {
         }
     }
 
-    /// Starts the next generation. Returns the mutations that rebuild everything but the blocks.
-    pub fn take_state_image(&mut self) -> Vec<Mutation> {
-        let records = self.records.iter();
-        let mutations =
-            records.map(|(key, value)| Mutation::PutRecord(*key, value.clone())).collect();
-        self.complete_state_image(mutations)
-    }
-
-    /// As [`Self::take_state_image`], given the `mutations` that rebuild the records.
+    /// Starts the next generation. Returns the mutations that rebuild everything but the blocks, given
+    /// the `mutations` that rebuild the records.
     pub fn complete_state_image(&mut self, mut mutations: Vec<Mutation>) -> Vec<Mutation> {
         self.generation += 1;
         for (&id, replica) in &mut self.replicas {
             if replica.deletion_position.is_none() {
-                let state_image = replica.take_state_image(self.generation).into_iter();
+                let state_image = replica.build_state_image().into_iter();
                 mutations.extend(state_image.map(|mutation| Mutation::Replica(id, mutation)));
             }
         }

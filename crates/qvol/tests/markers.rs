@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use common::*;
 use qvol_core::{DiskMarker, RecordKey, Storage};
-use qvol_storage::{Engine, EngineOptions, FileDisk, FileDiskOptions};
+use qvol_storage::{EngineOptions, FileDisk, FileDiskOptions, MappedEngine};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 const NODES: [&str; 3] = ["node1", "node2", "node3"];
@@ -293,7 +293,7 @@ fn marker_advances_before_each_write_is_acknowledged() {
 fn replace_record(directory: &Path, is_selected: fn(RecordKey) -> bool, value: Bytes) -> Bytes {
     let disk = FileDisk::open(directory, FileDiskOptions::default()).unwrap();
     let options = EngineOptions { wal_bytes: 2 << 20, ..EngineOptions::default() };
-    let mut engine = Engine::open(disk, options).unwrap();
+    let mut engine = MappedEngine::open(disk, options).unwrap();
     let records = engine.list_records();
     let (key, old_value) = records.into_iter().find(|(key, _)| is_selected(*key)).unwrap();
     engine.put_record(key, value);

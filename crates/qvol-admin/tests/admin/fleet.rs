@@ -136,6 +136,7 @@ impl Fleet {
                 allocated_bytes: 1 << 30,
                 controller_absence: None,
                 resync: None,
+                import: None,
             });
         }
         config

@@ -60,6 +60,8 @@ pub enum ReplicaRequest {
         token: u64,
         blocks: Range<u64>,
     },
+    /// A member whose import comes later asks for [`ReplicaReply::ImportTurnPassed`].
+    AskImportTurn,
     Repair(Vec<BlockRun>),
     /// Starts a scrub, whose end is answered by [`ReplicaReply::Verified`] if it passes.
     Verify,
@@ -156,6 +158,8 @@ pub enum ReplicaReply {
         token: u64,
         versions: VersionList,
     },
+    /// The replica has imported and compared its blocks, or never will.
+    ImportTurnPassed,
     /// This replica or `peer` claims to be complete, and has older versions of `blocks` than the other.
     Outdated {
         blocks: Range<u64>,
@@ -243,7 +247,7 @@ impl ReplicaReport {
 impl ReplicaRequest {
     /// Whether the request comes from a resync target or a scrubber, and not from the epoch's own node.
     pub fn is_scan(&self) -> bool {
-        matches!(self, Self::Scan { .. } | Self::ListVersions { .. })
+        matches!(self, Self::Scan { .. } | Self::ListVersions { .. } | Self::AskImportTurn)
     }
 }
 
@@ -254,6 +258,7 @@ impl ReplicaReply {
             self,
             Self::ScanRefused { .. }
                 | Self::Versions { .. }
+                | Self::ImportTurnPassed
                 | Self::QueryResult { result: QueryResult::Changes { .. }, .. }
         )
     }

@@ -8,6 +8,7 @@ use super::{
     leases::LeaseState,
     queues::serial_writes::SerialWrites,
     records::{ReplicaRecord, save_record},
+    repair::import::ReplicaImport,
     repair::resync::{Resync, ResyncHistory},
     repair::retention::RepairState,
     rollback::doubt::Doubt,
@@ -34,6 +35,7 @@ pub(super) struct Replica {
     pub resync: Option<Resync>,
     pub resync_history: ResyncHistory,
     pub repair: RepairState,
+    pub import: ReplicaImport,
     /// How often this process has sent the current promise with a large tail.
     large_promise_count: u32,
     reported_commit_index: LogIndex,
@@ -56,6 +58,7 @@ impl Replica {
             resync: None,
             resync_history: ResyncHistory::default(),
             repair: RepairState::default(),
+            import: ReplicaImport::default(),
             large_promise_count: 0,
             reported_commit_index: 0,
             unreadable_indexes: Vec::new(),
@@ -167,7 +170,9 @@ impl Replica {
             // A pending replica has no vote.
             ReplicaRequest::PreVote { .. } => {}
             // The replica set handles these.
-            ReplicaRequest::Verify | ReplicaRequest::ReleaseSpace { .. } => {}
+            ReplicaRequest::Verify
+            | ReplicaRequest::ReleaseSpace { .. }
+            | ReplicaRequest::AskImportTurn => {}
             ReplicaRequest::Prepare => self.handle_prepare(context, disk, from, address),
             ReplicaRequest::RepeatPromise { sent_count } => {
                 if (epoch, sent_count) == (promised, self.large_promise_count)
@@ -223,9 +228,11 @@ impl Replica {
             }
             ReplicaRequest::Repair(runs) => {
                 let block_count: u64 = runs.iter().map(|run| run.block_count).sum();
-                if runs.iter().all(BlockRun::is_well_formed)
-                    && disk.storage.repair_blocks(self.id, runs).is_ok()
-                {
+                if !runs.iter().all(BlockRun::is_well_formed) {
+                    return None;
+                }
+                self.record_unconfirmed_blocks(disk, &runs);
+                if disk.storage.repair_blocks(self.id, runs).is_ok() {
                     context.counters.blocks_repaired += block_count;
                     disk.storage.request_sync();
                 }
@@ -405,9 +412,6 @@ impl Replica {
                 self.unreadable_indexes.push(entry.index);
                 self.doubt.request_comparison();
             }
-        }
-        if config.voters.len() > 1 {
-            disk.storage.limit_salvage(self.id);
         }
         // The second voter's copy has read every page of a recovery's source. A page that stays
         // defective would put the source in doubt, and only two other voters can replace it.

@@ -126,7 +126,11 @@ impl<S: Storage> Shard<S> {
             Message::ToReplica(..) => self.rollback_check.hold_request(context, from, message),
             Message::FromReplica(_, ReplicaReply::Versions { token, versions }) => {
                 scrubber.finish_comparison(context, replicas, token, &versions);
-                self.set.handle_versions(context, token, &versions);
+                self.set.confirmer.handle_versions(token, &versions);
+                self.set.importer.handle_versions(token, &versions);
+            }
+            Message::FromReplica(peer, ReplicaReply::ImportTurnPassed) => {
+                self.set.importer.handle_passed_turn(&mut self.set.replicas, peer);
             }
             Message::FromReplica(address, reply) if reply.is_scan() => {
                 self.set.handle_scan_reply(context, address, reply);
@@ -264,13 +268,14 @@ impl<S: Storage> Shard<S> {
         self.next_tick_at = context.now + get_tick_interval(context.is_overloaded);
         self.set.tick();
         self.rollback_check.tick(context);
-        let ReplicaSet { disk, replicas, scrubber, .. } = &mut self.set;
+        let ReplicaSet { disk, replicas, scrubber, importer, .. } = &mut self.set;
         if context.now >= self.next_housekeeping_at {
             self.next_housekeeping_at = context.now + HOUSEKEEPING_INTERVAL;
             disk.save_witnesses(context.now);
             context.latencies.remove_idle(context.now);
             replicas.delete_expired_pending_replicas(disk, context.now);
             scrubber.request_rechecks(context, replicas);
+            importer.request_turns(context, disk, replicas);
         }
         self.absence_checks.tick(context, replicas);
         replicas.tombstones.forget_oldest(&mut disk.storage);

@@ -90,6 +90,8 @@ pub(super) enum QueryOwner {
         complete_index: LogIndex,
     },
     Scrubber,
+    Confirmer,
+    Importer,
 }
 
 #[derive(Clone, Debug)]

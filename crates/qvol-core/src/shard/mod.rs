@@ -23,12 +23,14 @@ use std::{collections::BTreeSet, time::Duration};
 
 pub use self::actor::{Shard, ShardOptions};
 pub use self::records::RecordError;
-pub use self::repair::comparison::VersionList;
+pub use self::repair::{comparison::VersionList, import::ImportChunk};
 use self::{
     acceptor::Replica,
     context::{Context, LatencyKind},
     disk::{AfterSync, Disk, QueryOwner},
     repair::background::QueuedScan,
+    repair::confirmation::Confirmer,
+    repair::import::Importer,
     repair::retention::overlay_runs,
     repair::scrub::Scrubber,
     repair::throttle::{Direction, Throttle},
@@ -47,6 +49,8 @@ struct ReplicaSet<S> {
     scans: Vec<QueuedScan>,
     throttle: Throttle,
     scrubber: Scrubber,
+    confirmer: Confirmer,
+    importer: Importer,
     /// Replicas that accepted entries in this poll.
     dirty: BTreeSet<ReplicaId>,
     needs_admission: bool,
@@ -69,6 +73,8 @@ impl<S: Storage> ReplicaSet<S> {
             scans: Vec::new(),
             throttle: Throttle::default(),
             scrubber: Scrubber::default(),
+            confirmer: Confirmer::default(),
+            importer: Importer::default(),
             dirty: BTreeSet::new(),
             needs_admission: false,
             next_admission_at: None,
@@ -128,6 +134,22 @@ impl<S: Storage> ReplicaSet<S> {
                 }
                 return;
             }
+            ReplicaRequest::AskImportTurn => {
+                let replica = self.replicas.get(&address.replica);
+                if replica.is_none_or(|replica| !replica.holds_import_turn(&self.disk)) {
+                    context
+                        .send(from, Message::FromReplica(address, ReplicaReply::ImportTurnPassed));
+                }
+                return;
+            }
+            // It vouches for no block. A confirmation then goes through the controller.
+            ReplicaRequest::ListVersions { token, blocks }
+                if self.replicas.get(&address.replica).is_none_or(|it| !it.is_intact()) =>
+            {
+                let versions = VersionList::new(blocks.clone(), 0, &[]);
+                let reply = ReplicaReply::Versions { token: *token, versions };
+                return context.send(from, Message::FromReplica(address, reply));
+            }
             _ => {}
         }
         let is_append = matches!(request, ReplicaRequest::Append { .. });
@@ -185,6 +207,8 @@ impl<S: Storage> ReplicaSet<S> {
             self.admit_resyncs(context);
         }
         self.scrubber.advance(context, &mut self.disk, &self.replicas);
+        self.confirmer.advance(context, &mut self.disk, &mut self.replicas);
+        self.importer.advance(context, &mut self.disk, &mut self.replicas, &self.throttle);
         self.disk.reads.start_due_queries(&mut self.disk.storage, context.now);
     }
 
@@ -192,6 +216,8 @@ impl<S: Storage> ReplicaSet<S> {
         [
             self.next_admission_at,
             self.scrubber.get_deadline(),
+            self.confirmer.get_deadline(),
+            self.importer.get_deadline(&self.throttle),
             self.disk.resume_at,
             self.disk.reads.get_deadline(),
         ]
@@ -203,6 +229,8 @@ impl<S: Storage> ReplicaSet<S> {
 
     pub fn tick(&mut self) {
         self.needs_admission = true;
+        self.confirmer.may_have_work = true;
+        self.importer.tick();
     }
 
     /// Handles the storage's events, then the replies whose sync has finished. Returns whether there
@@ -335,9 +363,7 @@ impl<S: Storage> ReplicaSet<S> {
             }
             Some(QueryOwner::Comparison { node, address, token, first_block, complete_index }) => {
                 let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
-                // A replica in doubt must not claim to be complete.
-                let is_valid = |replica: &Replica| replica.is_intact() || complete_index == 0;
-                if self.replicas.get(&address.replica).is_some_and(is_valid) {
+                if self.replicas.get(&address.replica).is_some_and(Replica::is_intact) {
                     let versions = VersionList::new(first_block..next_block, complete_index, &runs);
                     let reply = ReplicaReply::Versions { token, versions };
                     context.send(node, Message::FromReplica(address, reply));
@@ -345,6 +371,13 @@ impl<S: Storage> ReplicaSet<S> {
             }
             Some(QueryOwner::Scrubber) => {
                 self.scrubber.finish_query(context, &mut self.disk, &mut self.replicas, result)
+            }
+            Some(QueryOwner::Confirmer) => {
+                self.confirmer.finish_query(context, &mut self.disk, &mut self.replicas, result)
+            }
+            Some(QueryOwner::Importer) => {
+                let Self { importer, disk, replicas, throttle, .. } = self;
+                importer.finish_query(context, disk, replicas, throttle, result)
             }
             None => {}
         }

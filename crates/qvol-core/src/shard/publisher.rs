@@ -167,6 +167,7 @@ pub(super) fn summarize_replica(
             allocated_bytes: disk.storage.get_allocated_bytes(replica.id),
             controller_absence: None,
             resync: replica.resync.as_ref().map(|resync| resync.get_status(context.now)),
+            import: replica.get_import_status(disk),
         },
         is_intact: replica.is_intact(),
         lease_expiry: (!has_controller).then_some(replica.lease.get_expiry()),

@@ -48,6 +48,12 @@ pub(super) struct ReplicaRecord {
     pub required_bytes: u64,
     /// Includes every block that was copied or found as corrupt, or is in an unreadable entry, until a scrub finds it intact.
     pub corrupt_blocks: RangeSet<u64>,
+    /// Includes every block that was copied or found as [unconfirmed](crate::BlockRun::is_unconfirmed), and still is.
+    #[serde(default, skip_serializing_if = "RangeSet::is_empty")]
+    pub unconfirmed_blocks: RangeSet<u64>,
+    /// An import has begun, and its result has not been compared with another replica.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_import_comparison: bool,
     /// A replica that a volume was recovered from counts as complete through this index. Otherwise 0.
     #[serde(default)]
     pub recovery_index: LogIndex,
@@ -74,6 +80,8 @@ impl ReplicaRecord {
             former_replicas: Vec::new(),
             required_bytes: 0,
             corrupt_blocks: RangeSet::new(),
+            unconfirmed_blocks: RangeSet::new(),
+            needs_import_comparison: false,
             recovery_index: 0,
             is_damaged_source: false,
             last_decided: None,

@@ -4,7 +4,7 @@ use std::{any::Any, time::Duration};
 
 use qvol_core::{BLOCK_BYTES, ReplicaId};
 use qvol_storage::{
-    AnyEngine, EngineOptions, FileId, SectorDefect, Side, SimulatedDisk, SimulatedDiskOptions,
+    EngineOptions, FileId, MappedEngine, SectorDefect, SimulatedDisk, SimulatedDiskOptions,
 };
 
 use super::{Backend, Damage, DiskConditions, Image};
@@ -76,7 +76,6 @@ impl Image for SimulatedDisk {
                 return copies.len() == 2;
             }
             Damage::TableRot => {
-                self.corrupt_random_bit(|file| matches!(file, FileId::Table(_)));
                 let mut pages = self.list_map_pages();
                 pages.extend(
                     self.list_pages().into_iter().filter(|(file, _)| *file == FileId::Space),
@@ -124,20 +123,18 @@ impl Image for SimulatedDisk {
         let checkpoints = [0, 1].map(FileId::Checkpoint);
         if checkpoints.into_iter().any(|file| self.has_unreadable_sector(file))
             && checkpoints.into_iter().all(|file| is_checkpoint_unusable(&self, file))
-            && AnyEngine::open(Self::clone(&self), options).is_err()
+            && MappedEngine::open(Self::clone(&self), options).is_err()
         {
             checkpoints.into_iter().for_each(|file| self.remove_file(file));
         }
-        let mut engine = AnyEngine::open(*self, options).expect("the engine recovers");
-        if let AnyEngine::Mapped(engine) = &mut engine {
-            let report = engine.check_space().expect("the disk is readable");
-            assert!(report.is_safe(), "the free space contradicts the maps: {report:?}");
-        }
+        let mut engine = MappedEngine::open(*self, options).expect("the engine recovers");
+        let report = engine.check_space().expect("the disk is readable");
+        assert!(report.is_safe(), "the free space contradicts the maps: {report:?}");
         Box::new(engine)
     }
 }
 
-impl Backend for AnyEngine<SimulatedDisk> {
+impl Backend for MappedEngine<SimulatedDisk> {
     fn get_next_completion(&self) -> Option<Duration> {
         self.get_disk().get_next_deadline()
     }
@@ -159,23 +156,13 @@ impl Backend for AnyEngine<SimulatedDisk> {
     }
 
     fn corrupt_block(&mut self, replica: ReplicaId, block: u64) {
-        let locations = match self {
-            Self::Sparse(_) => {
-                Side::BOTH.map(|side| (FileId::Blocks(replica, side), block * BLOCK_BYTES)).into()
-            }
-            Self::Mapped(engine) => engine.locate_block(replica, block).data,
-        };
-        for (file, offset) in locations {
+        for (file, offset) in self.locate_block(replica, block).data {
             self.get_disk_mut().corrupt_byte(file, offset);
         }
     }
 
     fn make_table_unreadable(&mut self, replica: ReplicaId) {
-        let location = match self {
-            Self::Sparse(_) => Some((FileId::Table(replica), 0)),
-            Self::Mapped(engine) => engine.locate_block(replica, 0).pages.pop(),
-        };
-        if let Some((file, offset)) = location {
+        if let Some((file, offset)) = self.locate_block(replica, 0).pages.pop() {
             self.get_disk_mut().make_unreadable(file, offset);
         }
     }

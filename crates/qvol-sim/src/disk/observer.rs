@@ -10,9 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{
-    BlockData, BlockRun, DiskSpace, Entry, Epoch, LogIndex, Operation, Priority, Progress, Query,
-    QueryResult, RecordKey, ReplicaCondition, ReplicaId, Storage, StorageError, StorageEvent,
-    VolumeConfig, VolumeId, WalPosition,
+    BlockData, BlockRun, DiskSpace, Entry, Epoch, ImportProgress, LogIndex, Operation, Priority,
+    Progress, Query, QueryResult, RecordKey, ReplicaCondition, ReplicaId, Storage, StorageError,
+    StorageEvent, VolumeConfig, VolumeId, WalPosition,
 };
 
 use super::Backend;
@@ -161,8 +161,17 @@ impl Storage for ObservedStorage {
         self.backend.clear_damage(replica, max_version);
     }
 
-    fn limit_salvage(&mut self, replica: ReplicaId) {
-        self.backend.limit_salvage(replica);
+    fn get_import_progress(&self, replica: ReplicaId) -> Option<ImportProgress> {
+        self.backend.get_import_progress(replica)
+    }
+
+    fn import_blocks(
+        &mut self,
+        replica: ReplicaId,
+        blocks: Range<u64>,
+        runs: Vec<BlockRun>,
+    ) -> Result<(), StorageError> {
+        self.backend.import_blocks(replica, blocks, runs)
     }
 
     fn end_salvage(&mut self, replica: ReplicaId) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{DiskMarker, Member, Role};
+use qvol_core::{BlockChecksum, BlockContent, DiskMarker, Member, Role};
 
 use super::{NodeIndex, World, machine::DEFAULT_POLL_TIME};
 use crate::{DiskConditions, from_millis, input::Input};
@@ -100,6 +100,18 @@ impl World {
         if let Some(storage) = self.get_storage_mut(self.get_node_index(member.node)) {
             storage.backend.corrupt_block(member.replica, block);
         }
+    }
+
+    /// Zeroes `block` unnoticed, as a device can if 0.1.0 stored it and it has the CRC32C of zeroes.
+    pub fn zero_legacy_block(&mut self, member: Member, block: u64) {
+        let mut run = self.inspect_blocks(member, block + 1).remove(block as usize);
+        let BlockContent::Data(data) = &mut run.content else { panic!("{run:?} has no data") };
+        data.bytes = vec![0; data.bytes.len()].into();
+        data.checksums[0] = BlockChecksum::compute_legacy(&data.bytes);
+        let storage =
+            self.get_storage_mut(self.get_node_index(member.node)).expect("the node runs");
+        storage.backend.repair_blocks(member.replica, vec![run]).expect("the disk has room");
+        storage.backend.request_sync();
     }
 
     /// Has no effect if the replica's node is stopped, or does not run the engine.

@@ -196,8 +196,7 @@ fn recover_from_damaged_table(cluster: &mut Cluster) -> Member {
 #[test]
 #[should_panic(expected = "the recovered volume is not writable")]
 fn a_large_volume_is_writable_after_a_recovery_from_a_copy_that_lost_its_map() {
-    let mut options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
-    options.engine.layout = qvol_storage::Layout::Mapped;
+    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
     let mut cluster = Cluster::new(options, 1 << 40);
     cluster.link_conditions.latency = [from_millis(2); 3];
     // These give the map a root that covers the whole volume.

@@ -41,6 +41,7 @@ mod stalls;
 mod takeover;
 mod third_copy;
 mod tombstones;
+mod unconfirmed;
 mod unreadable_tables;
 mod weaker_rules;
 mod writer_role;

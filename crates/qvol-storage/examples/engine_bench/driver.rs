@@ -11,7 +11,7 @@ use qvol_core::{
     BLOCK_SIZE, BlockContent, BlockData, Entry, Epoch, LogIndex, MAX_ENTRY_BLOCKS, Operation,
     Priority, Query, QueryResult, ReplicaId, Storage, StorageEvent, WalPosition,
 };
-use qvol_storage::{AnyEngine, Backend, EngineOptions, FileDisk, FileDiskOptions, Layout};
+use qvol_storage::{Backend, EngineOptions, FileDisk, FileDiskOptions, MappedEngine};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     time::{ClockId, clock_gettime},
@@ -39,7 +39,7 @@ pub struct Latencies {
 
 pub struct Driver<'a> {
     arguments: &'a Arguments,
-    engine: AnyEngine<FileDisk>,
+    engine: MappedEngine<FileDisk>,
     start_time: Instant,
     rng: fastrand::Rng,
     pool: BlockData,
@@ -60,18 +60,18 @@ pub struct Driver<'a> {
     latencies: Latencies,
 }
 
-fn open_engine(path: &Path, arguments: &Arguments) -> AnyEngine<FileDisk> {
+fn open_engine(path: &Path, arguments: &Arguments) -> MappedEngine<FileDisk> {
     let backend = if arguments.threads { Backend::Threads } else { Backend::IoUring };
     let capacity_limit = arguments.capacity_mib.map(|mib| mib << 20);
     let disk = FileDisk::open(path, FileDiskOptions { may_format: true, backend, capacity_limit });
     let mut options = EngineOptions { wal_bytes: arguments.wal_mib << 20, ..<_>::default() };
     if arguments.no_bypass {
-        (options.min_bypass_blocks, options.min_extent_blocks) = (u64::MAX, u64::MAX);
+        options.min_extent_blocks = u64::MAX;
     }
-    options.layout = if arguments.mapped { Layout::Mapped } else { Layout::Sparse };
     options.moves_hot_blocks = arguments.move_hot_blocks;
     options.table_cache_bytes = arguments.table_cache_mib << 20;
-    disk.and_then(|disk| AnyEngine::open(disk, options)).unwrap_or_else(|error| panic!("{error}"))
+    disk.and_then(|disk| MappedEngine::open(disk, options))
+        .unwrap_or_else(|error| panic!("{error}"))
 }
 
 impl<'a> Driver<'a> {
@@ -288,13 +288,13 @@ impl<'a> Driver<'a> {
 
     /// Admits the waiting entries as a shard does.
     fn admit_entries(&mut self) {
-        let stage_entry = |engine: &mut AnyEngine<_>, volume, entry: &Entry| match &entry.operation
-        {
-            Operation::Write { first_block, data } => {
-                engine.stage_data(ReplicaId(volume), *first_block, data)
-            }
-            Operation::Zero { .. } => true,
-        };
+        let stage_entry =
+            |engine: &mut MappedEngine<_>, volume, entry: &Entry| match &entry.operation {
+                Operation::Write { first_block, data } => {
+                    engine.stage_data(ReplicaId(volume), *first_block, data)
+                }
+                Operation::Zero { .. } => true,
+            };
         if self.engine.get_capacity(Priority::Light) > 0
             && let Some(start_time) = self.next_light_time.take_if(|time| *time <= Instant::now())
         {
@@ -336,7 +336,7 @@ impl<'a> Driver<'a> {
 
     fn run_iteration(&mut self) {
         self.admit_entries();
-        self.time_call(AnyEngine::submit);
+        self.time_call(MappedEngine::submit);
         let light_delay = (self.next_light_time)
             .filter(|_| self.engine.get_capacity(Priority::Light) > 0)
             .map(|time| time.saturating_duration_since(Instant::now()));
@@ -348,7 +348,7 @@ impl<'a> Driver<'a> {
         self.handle_results();
     }
 
-    fn time_call(&mut self, call: impl FnOnce(&mut AnyEngine<FileDisk>)) {
+    fn time_call(&mut self, call: impl FnOnce(&mut MappedEngine<FileDisk>)) {
         let get_time =
             || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
         let start_time = get_time();

@@ -27,10 +27,7 @@ struct Arguments {
     wal_mib: u64,
     #[arg(long, default_value_t = 128)]
     table_cache_mib: u64,
-    /// Use the mapped layout instead of sparse files.
     #[arg(long)]
-    mapped: bool,
-    #[arg(long, requires = "mapped")]
     move_hot_blocks: bool,
     /// Requests in flight on each engine.
     #[arg(long, default_value_t = 256)]

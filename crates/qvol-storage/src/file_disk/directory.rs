@@ -24,9 +24,7 @@ use super::{
     ignore_missing,
     pin::{MAPPED_DIRECTORY, list_mapped_files},
 };
-use crate::{
-    Buffer, DIRECTORY_VERSION, FileId, MAPPED_DIRECTORY_VERSION, MAX_FILE_BYTES, OpenError,
-};
+use crate::{Buffer, DIRECTORY_VERSION, FileId, MAX_FILE_BYTES, OpenError};
 
 /// From this format version on, the mapped files are in [`MAPPED_DIRECTORY`].
 const SUBDIRECTORY_VERSION: u32 = 8;
@@ -217,7 +215,7 @@ impl Directory {
     fn check_format(&self, may_format: bool) -> Result<bool, OpenError> {
         let path = self.path.clone();
         match self.read_format() {
-            Some(1..=MAPPED_DIRECTORY_VERSION) => return Ok(true),
+            Some(1..=DIRECTORY_VERSION) => return Ok(true),
             Some(version) => return Err(OpenError::UnsupportedFormat { path, version }),
             None => {}
         }

@@ -15,9 +15,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
+use qvol_core::BLOCK_BYTES;
 use rustix::{
-    fs::{FallocateFlags, Stat, StatVfs, fallocate, fstatfs, fstatvfs},
+    fs::{FallocateFlags, Stat, StatVfs, fallocate, fstatvfs},
     io::{ReadWriteFlags, pread, pwritev2, retry_on_intr},
     process::{Resource, getrlimit},
 };
@@ -70,14 +70,6 @@ impl OpenFile {
             self.length.store(length, Ordering::Release);
         }
         Ok(())
-    }
-
-    /// Returns the new length.
-    fn grow_and_sync(&self) -> io::Result<u64> {
-        let length = self.get_length() + 1;
-        self.grow(length)?;
-        self.handle.sync_data()?;
-        Ok(length)
     }
 
     fn preallocate(&self, bytes: Range<u64>, keeps_length: bool) -> io::Result<()> {
@@ -206,20 +198,11 @@ impl Files {
             Request::Sync { file } => {
                 (file, self.run_if_present(file, |open| open.handle.sync_data()))
             }
-            Request::GrowAndSync { file } => {
-                let result = self.open(file, true).and_then(|open| open.grow_and_sync());
-                return result.map(Response::Length).map_err(|error| convert_error(file, error));
-            }
             Request::Punch { file, ranges } => {
                 (file, self.run_if_present(file, |open| punch_durably(&open.handle, &ranges)))
             }
-            Request::Allocate { file, length } => (file, self.allocate(file, length)),
             Request::Preallocate { file, bytes, keeps_length } => {
                 (file, self.open(file, true).and_then(|open| open.preallocate(bytes, keeps_length)))
-            }
-            Request::AllocateRanges { ranges } => {
-                _ = self.allocate_ranges(&ranges);
-                return Ok(Response::Done);
             }
             Request::Truncate { file, length } => {
                 (file, self.open(file, false).and_then(|open| open.truncate(length)))
@@ -303,41 +286,14 @@ impl Files {
     /// Returns the file, at least `end` bytes long.
     fn open_for_write(&self, file: FileId, end: u64) -> io::Result<Arc<OpenFile>> {
         let open_file = self.open(file, true)?;
-        // A direct write past the end of a file excludes all other I/O on it, so the files of
-        // replicas grow ahead of their writes, by up to a quarter.
-        let step = if file.get_replica().is_some() { end.next_power_of_two() / 8 } else { 1 };
         if end > open_file.get_length() {
-            open_file.grow(end.next_multiple_of(step.max(BLOCK_SIZE as u64)))?;
+            open_file.grow(end)?;
         }
         Ok(open_file)
     }
 
-    /// Only ext4 is known to gain from this.
-    fn allocate_ranges(&self, ranges: &[(FileId, Range<u64>)]) -> io::Result<()> {
-        if fstatfs(&self.directory.handle)?.f_type != libc::EXT4_SUPER_MAGIC {
-            return Ok(());
-        }
-        for (file, bytes) in ranges {
-            let (open_file, flags) =
-                (self.open_for_write(*file, bytes.end)?, FallocateFlags::empty());
-            retry_on_intr(|| {
-                fallocate(&open_file.handle, flags, bytes.start, bytes.end - bytes.start)
-            })?;
-        }
-        Ok(())
-    }
-
     fn get_free_bytes(&self) -> io::Result<u64> {
         Ok(compute_free_bytes(&fstatvfs(&self.directory.handle)?))
-    }
-
-    fn allocate(&self, file: FileId, length: u64) -> io::Result<()> {
-        let open_file = self.open(file, true)?;
-        let flags = FallocateFlags::empty();
-        // A failed allocation must not keep the part of the space that it got.
-        retry_on_intr(|| fallocate(&open_file.handle, flags, 0, length))
-            .inspect_err(|_| _ = open_file.handle.set_len(0))
-            .map_err(Into::into)
     }
 
     fn remove(&self, file: FileId) -> io::Result<()> {

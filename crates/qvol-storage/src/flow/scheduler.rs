@@ -1,11 +1,11 @@
 //! Decides when each request of an engine reaches the device.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use qvol_core::{Priority, REQUEST_COST, Weight, flow::Scheduler};
 
 use super::window::{DeviceState, MAX_LATENCY, Window};
-use crate::{Disk, DiskResult, FileId, Request};
+use crate::{Disk, DiskResult, Request};
 
 /// A guest counts as active for this long after a request, so that its next one finds a short queue.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,7 +45,6 @@ impl From<Priority> for IoClass {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum FreePacing {
     AllGuests,
-    LightGuests,
     Unpaced,
 }
 
@@ -53,19 +52,6 @@ pub enum FreePacing {
 #[derive(Clone, Copy, Debug)]
 pub struct FreeStep {
     pub max_bytes: u64,
-}
-
-impl FreeStep {
-    /// Returns the first of the byte `ranges`, as far as they fit in the step.
-    pub fn take_ranges(self, ranges: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
-        let mut remaining_bytes = self.max_bytes;
-        let take_range = |range: Range<u64>| {
-            let length = (range.end - range.start).min(remaining_bytes);
-            remaining_bytes = remaining_bytes.saturating_sub(length.max(REQUEST_COST));
-            (length > 0).then_some(range.start..range.start + length)
-        };
-        ranges.map_while(take_range).collect()
-    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -82,7 +68,6 @@ enum Kind {
 struct Tracked {
     class: IoClass,
     kind: Kind,
-    file: Option<FileId>,
     cost: u64,
     start_time: Duration,
     /// No request of the window was in flight at the start, or shortly before.
@@ -100,8 +85,8 @@ impl Tracked {
             Request::Punch { .. } | Request::RemoveStep { .. } => (Kind::Free, 0),
             _ => (Kind::Other, 0),
         };
-        let (file, cost) = (request.get_file(), REQUEST_COST + byte_count as u64);
-        Self { class, kind, file, cost, start_time: Duration::ZERO, is_quiet: false }
+        let cost = REQUEST_COST + byte_count as u64;
+        Self { class, kind, cost, start_time: Duration::ZERO, is_quiet: false }
     }
 
     fn is_transfer(&self) -> bool {
@@ -182,18 +167,12 @@ impl<D: Disk> IoScheduler<D> {
         }
     }
 
-    /// Whether a request for `file` waits or runs.
-    pub fn is_using(&self, file: FileId) -> bool {
-        self.requests.iter().flatten().any(|request| request.file == Some(file))
-    }
-
     /// Permits a [`Request::Punch`] or [`Request::RemoveStep`], or returns the time at which to ask
     /// again, if no completion comes first. Such a request can hold up the whole device and has no
     /// known cost, so one runs at a time and a pause follows.
     pub fn get_free_step(&self, pacing: FreePacing) -> Result<FreeStep, Option<Duration>> {
         let is_paced = match pacing {
             FreePacing::AllGuests => self.now < self.guest_end_time,
-            FreePacing::LightGuests => self.has_light_guest(),
             FreePacing::Unpaced => false,
         };
         let (end_time, duration) = self.last_free_step;

@@ -138,10 +138,29 @@ impl Stager {
         self.pending_bytes += key.length as u64;
     }
 
-    /// Removes a durable payload, and returns its aligned bytes and where they are.
+    /// Removes a durable payload, or that prefix of one, and returns its aligned bytes and where they are.
     pub fn take_payload(&mut self, key: StagingKey) -> Option<(Bytes, Placement)> {
-        self.is_durable(key).filter(|is_durable| *is_durable)?;
-        self.payloads.remove(&key).map(|staged| (staged.bytes, staged.placement))
+        let (&whole_key, staged) = self.payloads.range(key..).next()?;
+        if (StagingKey { length: key.length, ..whole_key }) != key || staged.stage != Stage::Durable
+        {
+            return None;
+        }
+        let mut staged = self.payloads.remove(&whole_key)?;
+        let (bytes, placement) = (staged.bytes.split_to(key.length), staged.placement);
+        if let Placement::Address(address) = placement
+            && !staged.bytes.is_empty()
+        {
+            let block_count = key.length as u64 / BLOCK_BYTES;
+            let remainder_key = StagingKey {
+                first_block: key.first_block + block_count,
+                address: key.address + key.length,
+                length: staged.bytes.len(),
+                ..key
+            };
+            staged.placement = Placement::Address(address + block_count);
+            self.payloads.insert(remainder_key, staged);
+        }
+        Some((bytes, placement))
     }
 
     /// Returns the write of the oldest waiting payload, with the waiting ones that follow it,

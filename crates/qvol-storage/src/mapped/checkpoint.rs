@@ -17,6 +17,7 @@ use qvol_core::{ReplicaId, VolumeId, WalPosition};
 
 use super::{
     archive::ARCHIVE_ID,
+    extensions::Extensions,
     map::page::PageId,
     placer::{Reservations, embed_unwritten_payloads},
     purpose::{CheckpointIo, Purpose},
@@ -26,7 +27,7 @@ use super::{
     write_back::WriteBack,
 };
 use crate::{
-    DiskResult, FileId, MAPPED_FORMAT_VERSION, Request,
+    CHECKPOINT_VERSION, DiskResult, FileId, Request,
     buffer::Arena,
     checkpoint_copies::CheckpointHeader,
     frame::FrameBuilder,
@@ -48,6 +49,7 @@ pub struct ClosedGeneration {
     pub state_image: Vec<Mutation>,
     pub unarchived_ids: Vec<VolumeId>,
     pub salvaged_numbers: BTreeMap<ReplicaId, u32>,
+    pub extensions: Extensions,
     pub reservations: Reservations,
     pub end_sequence: u64,
     pub end_position: WalPosition,
@@ -294,7 +296,7 @@ impl Checkpointer {
         self.number += 1;
         let wal_bytes = if self.abandoning.is_some() { 0 } else { wal.get_capacity() };
         let header = CheckpointHeader { number: self.number, wal_bytes, wal_point };
-        builder.encode(MAPPED_FORMAT_VERSION, wal.get_salt(), &header, arena)
+        builder.encode(CHECKPOINT_VERSION, wal.get_salt(), &header, arena)
     }
 
     /// Returns the next stage.
@@ -348,7 +350,7 @@ fn build_content(
         sections: store.allocator.list_sections().to_vec(),
         group_count: store.allocator.get_group_count(),
         region_count: store.space.get_region_count(),
-        extensions: <_>::default(),
+        extensions: closed.extensions.clone(),
     };
     embed_unwritten_payloads(&mut closed.state_image, &store.unwritten_addresses);
     let mut additions = build_damage_mutations(damage.into_iter().collect());

@@ -8,6 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use qvol_core::ReplicaId;
 use serde::{Deserialize, Serialize};
 
+use super::replica::Replica;
+use crate::{
+    mutation::{Mutation, ReplicaMutation},
+    state::State,
+};
+
 /// Something that a version must implement to open the disk. It is listed only while it is in use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -34,6 +40,27 @@ pub struct Extensions {
 }
 
 impl Extensions {
+    /// Returns those of a checkpoint of `state`.
+    pub fn new(state: &State<Replica>) -> Self {
+        let roots = BTreeMap::from_iter(state.replicas.keys().filter_map(|&id| {
+            let source = state.get_replica(id)?.source.as_ref()?;
+            Some((id, RootFields { import_cursor: Some(source.cursor) }))
+        }));
+        Self {
+            features: BTreeSet::from_iter((!roots.is_empty()).then_some(Feature::Import)),
+            roots,
+        }
+    }
+
+    /// Completes `state`, which the mutations of the same checkpoint have built.
+    pub fn restore(&self, state: &mut State<Replica>) {
+        for (&id, fields) in &self.roots {
+            if let Some(cursor) = fields.import_cursor {
+                state.apply(Mutation::Replica(id, ReplicaMutation::AdvanceImport(cursor)), 0);
+            }
+        }
+    }
+
     pub fn append_to(&self, bytes: &mut Vec<u8>) {
         serde_json::to_writer(bytes, self).expect("every key is a string");
     }

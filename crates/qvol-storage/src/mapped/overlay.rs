@@ -136,6 +136,17 @@ impl Overlay {
         }
     }
 
+    /// Removes and returns the runs that `is_selected` accepts.
+    pub fn extract_runs(&mut self, is_selected: impl Fn(&Run) -> bool) -> Vec<Run> {
+        let runs = self.runs.extract_if(.., |_, run| is_selected(run)).map(|(_, run)| run);
+        let runs = Vec::from_iter(runs);
+        for run in &runs {
+            self.data_block_count -= run.get_data_block_count();
+            self.overwriting_blocks.remove(run.blocks.clone());
+        }
+        runs
+    }
+
     pub fn into_runs(self) -> btree_map::IntoValues<u64, Run> {
         self.runs.into_values()
     }

@@ -251,8 +251,8 @@ fn count_stored_blocks(
 ) -> Result<u64, MissingPage> {
     let Some(replica) = store.state.get_replica(id) else { return Ok(0) };
     let runs = replica.resolve_blocks(&mut store.map, blocks)?;
-    let data_runs = runs.iter().filter(|run| matches!(run.content, Content::Data { .. }));
-    Ok(data_runs.map(|run| run.get_block_count()).sum())
+    let data_runs = runs.iter().filter(|run| !run.is_in_sparse_file());
+    Ok(data_runs.map(|run| run.get_data_block_count()).sum())
 }
 
 /// Whether the disk has room for data in each of `writes`. Blocks that hold data need none, and the

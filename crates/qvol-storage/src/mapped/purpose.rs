@@ -22,6 +22,8 @@ pub enum Purpose {
     Query(QueryIo, Priority),
     Checkpoint(CheckpointIo),
     Space(SpaceIo),
+    /// Frees a part of a sparse file.
+    Reclaim,
     /// Wakes the event loop.
     Timer,
 }
@@ -65,7 +67,9 @@ impl RequestPurpose for Purpose {
             Self::Stage(StagingIo::Write { write, .. }) => write.class,
             Self::Stage(StagingIo::Sync) => IoClass::Staged,
             Self::Query(_, priority) => (*priority).into(),
-            Self::Checkpoint(_) | Self::Space(_) | Self::Timer => IoClass::WriteBack,
+            Self::Checkpoint(_) | Self::Space(_) | Self::Reclaim | Self::Timer => {
+                IoClass::WriteBack
+            }
         }
     }
 
@@ -79,6 +83,6 @@ impl RequestPurpose for Purpose {
             _ => (None, true),
         };
         let is_write_back = matches!(self, Self::Checkpoint(_) | Self::Space(_));
-        ReadSubject { replica, is_metadata, is_write_back, has_unused_pages: false }
+        ReadSubject { replica, is_metadata, is_write_back }
     }
 }

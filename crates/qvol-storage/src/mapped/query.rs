@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     DiskResult, Response,
+    import::{accept_table_page, is_sparse_address},
     memory::{
         BlockCache, MAX_CACHED_READ_BLOCKS, MAX_COPIED_BYTES, MAX_PINNED_BYTES, MAX_QUERY_COUNT,
         MAX_READ_BYTES,
@@ -49,8 +50,8 @@ struct PendingQuery {
     revision: u64,
     /// The data of those of `runs` that were read, with their indexes.
     read_data: Vec<(usize, Bytes)>,
-    /// The blocks for which that data is missing.
-    unread_blocks: Vec<u64>,
+    /// The blocks for which that data is missing, each with whether the device failed.
+    unread_blocks: BTreeMap<u64, bool>,
     read_count: usize,
     has_failed: bool,
 }
@@ -137,7 +138,7 @@ impl Queries {
             next_block: 0,
             revision: 0,
             read_data: Vec::new(),
-            unread_blocks: Vec::new(),
+            unread_blocks: BTreeMap::new(),
             read_count: 0,
             has_failed: false,
         });
@@ -153,7 +154,7 @@ impl Queries {
             let buffer = store.io_arena.allocate(page.id.get_copy_count() * BLOCK_SIZE);
             self.read_bytes += buffer.len();
             let io = QueryIo::Page { page, revision: store.map.get_revision() };
-            let request = build_read(page.id.get_addresses().start, buffer);
+            let request = build_read(page.subtree.replica, page.id.get_addresses().start, buffer);
             store.requests.push((Purpose::Query(io, priority), request));
             Vec::new()
         });
@@ -248,7 +249,7 @@ impl Queries {
             self.read_bytes += buffer.len();
             let purpose =
                 Purpose::Query(QueryIo::Data { query_key, replica, run_indexes }, pending.priority);
-            store.requests.push((purpose, build_read(addresses.start, buffer)));
+            store.requests.push((purpose, build_read(replica, addresses.start, buffer)));
         }
         self.finish_if_read(store, query_key);
     }
@@ -266,7 +267,9 @@ impl Queries {
                 if let Ok(Some((data, errors))) = result.map(Response::into_data) {
                     let runs = &pending.runs[run_indexes.clone()];
                     let get_block = |index| runs.iter().flat_map(|it| it.blocks.clone()).nth(index);
-                    pending.unread_blocks.extend(errors.into_keys().filter_map(get_block));
+                    pending.unread_blocks.extend(errors.into_iter().filter_map(
+                        |(index, error)| Some((get_block(index)?, error.is_device_failure())),
+                    ));
                     let must_copy = data.len() <= MAX_COPIED_BYTES
                         || store.io_arena.get_size_bytes() > MAX_PINNED_BYTES;
                     let mut data =
@@ -296,6 +299,10 @@ impl Queries {
                 .into_iter()
                 .for_each(|key| self.finish(key, Err(StorageError::Busy)));
         };
+        if is_sparse_address(page.id.get_addresses().start) {
+            accept_table_page(store, &page, bytes, &errors);
+            return query_keys.into_iter().for_each(|query_key| self.evaluate(store, query_key));
+        }
         let copies = store.map.verify_copies(&page.subtree, page.id, bytes);
         if copies.len() < page.id.get_copy_count()
             && (revision == store.map.get_revision() || is_in_tree(store, &page))
@@ -366,7 +373,7 @@ fn is_in_tree(store: &mut Store, page: &MissingPage) -> bool {
 fn verify_run(
     mut run: Run,
     data: Bytes,
-    unread_blocks: &[u64],
+    unread_blocks: &BTreeMap<u64, bool>,
     (replica, cache, uses_cache): (ReplicaId, &mut BlockCache, bool),
     output: &mut Vec<BlockRun>,
 ) {
@@ -375,7 +382,7 @@ fn verify_run(
     for ((block, &checksum), bytes) in
         run.blocks.clone().zip(&*checksums).zip(data.chunks(BLOCK_SIZE))
     {
-        if unread_blocks.contains(&block) || !checksum.is_matched_by(bytes) {
+        if unread_blocks.contains_key(&block) || !checksum.is_matched_by(bytes) {
             // A cached copy would hide the damage from the read that repairs it.
             cache.remove((replica, block));
             corrupt_blocks.push(block);
@@ -387,15 +394,15 @@ fn verify_run(
     if corrupt_blocks.is_empty() {
         return output.push(convert_run(run));
     }
-    let blocks: Vec<_> =
-        run.blocks.clone().map(|block| (block, corrupt_blocks.contains(&block))).collect();
+    let get_defect = |block| match unread_blocks.get(&block) {
+        Some(true) => Some(BlockContent::Unreadable),
+        _ => corrupt_blocks.contains(&block).then_some(BlockContent::Corrupt),
+    };
+    let blocks = Vec::from_iter(run.blocks.clone().map(|block| (block, get_defect(block))));
     for chunk in blocks.chunk_by(|left, right| left.1 == right.1) {
-        let (first_block, is_corrupt) = chunk[0];
-        let mut part = run.slice(&(first_block..first_block + chunk.len() as u64));
-        if is_corrupt {
-            part.content = Content::Corrupt;
-        }
-        output.push(convert_run(part));
+        let (first_block, defect) = chunk[0].clone();
+        let part = convert_run(run.slice(&(first_block..first_block + chunk.len() as u64)));
+        output.push(BlockRun { content: defect.unwrap_or(part.content), ..part });
     }
 }
 

@@ -23,11 +23,11 @@ use super::{
     store::{Store, StoredLayout, describe_lost_page},
 };
 use crate::{
-    Buffer, DATA_FILE_BLOCKS, Disk, DiskError, EngineOptions, FileId, MAPPED_FORMAT_VERSION,
-    OpenError,
+    Buffer, DATA_FILE_BLOCKS, Disk, DiskError, EngineOptions, FileId, OpenError,
     blocking::read_sectors,
     buffer::Arena,
     checkpoint_copies::{CheckpointHeader, StoredCheckpoint},
+    import::{format_1, load_sparse_payloads, verify_sparse_files},
     memory::MemoryBudget,
     mutation::invalidate_block,
     state::State,
@@ -61,15 +61,18 @@ pub struct Recovered {
 pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered, OpenError> {
     let file_lengths: BTreeMap<_, _> = disk.list_files()?.into_iter().collect();
     let get_length = |file| file_lengths.get(&file).copied().unwrap_or(0);
-    let mut checkpoint = StoredCheckpoint::read(disk, &file_lengths, MAPPED_FORMAT_VERSION)?;
+    let mut checkpoint = StoredCheckpoint::read(disk, &file_lengths)?;
     let (mut state, layout, header, salt) = match &mut checkpoint {
         Some(stored) => {
-            let layout = StoredLayout::decode(stored.get_layout().unwrap_or_default())
-                .map_err(|error| error.for_file(FileId::Checkpoint(0)))?;
+            let layout = (stored.get_layout().map(StoredLayout::decode).transpose())
+                .map_err(|error| error.for_file(FileId::Checkpoint(0)))?
+                .unwrap_or_default();
             (restore_roots(stored.take_state(), &layout), layout, stored.get_header(), stored.salt)
         }
         None => {
-            if get_length(FileId::Data(0)) > 0 {
+            if get_length(FileId::Data(0)) > 0
+                || file_lengths.keys().any(|file| file.get_replica().is_some())
+            {
                 tracing::error!(
                     "both copies of the checkpoint are unreadable; all replicas are lost"
                 );
@@ -88,15 +91,20 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
     let ring = Ring { capacity: header.wal_bytes, salt };
     let mut replay = Replay::new(state, ring.capacity, header.wal_point);
     let mut defective_ranges = RangeSet::new();
+    let is_current_format =
+        checkpoint.as_ref().is_none_or(|it| it.format_version != format_1::VERSION);
     if prepare_replay(disk, ring, get_length(FileId::Wal), &mut replay)? {
-        defective_ranges = replay_wal(disk, ring, &mut replay)?;
+        match is_current_format {
+            true => defective_ranges = replay_wal(disk, ring, &mut replay)?,
+            false => format_1::replay_wal(disk, ring, &mut replay)?,
+        }
     }
-    let replayed = replay.finish();
+    let mut replayed = replay.finish();
+    load_sparse_payloads(disk, &mut replayed.state)?;
     archive.record_differences(&archived, &replayed.state.records);
     let has_dirty_changes = replayed.state.replicas.values().any(Replica::has_overlay);
     let (file_length, checkpointed) = (get_length(FileId::Wal), header.wal_point);
-    let old_wal =
-        OldWal { ring, file_length, checkpointed, is_current_format: true, has_dirty_changes };
+    let old_wal = OldWal { ring, file_length, checkpointed, is_current_format, has_dirty_changes };
     let (wal, keeps_wal) = old_wal.resume(disk, &replayed, options.wal_bytes)?;
 
     let placed_addresses =
@@ -127,6 +135,7 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
         ));
     }
     verify_roots(disk, &mut store)?;
+    verify_sparse_files(disk, &mut store, &file_lengths)?;
     store.allocator.extend_groups(region_count.div_ceil(GROUP_REGIONS));
     for (group, _) in
         placed_addresses.into_iter().flat_map(|all| split_addresses(all, GROUP_BLOCKS))
@@ -191,6 +200,7 @@ fn restore_roots(mut state: State<Replica>, layout: &StoredLayout) -> State<Repl
     for (id, replica) in &mut state.replicas {
         replica.salvaged_number = layout.salvaged_numbers.get(id).copied();
     }
+    layout.extensions.restore(&mut state);
     state
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut, Range};
 
-use qvol_core::{LogIndex, ReplicaId, WalPosition};
+use qvol_core::{BLOCK_BYTES, LogIndex, ReplicaId, WalPosition};
 
 use super::{
     map::{Map, MissingPage, Subtree, page::Pointer},
@@ -10,6 +10,7 @@ use super::{
     run::{Address, Content, Run, merge_runs},
 };
 use crate::{
+    import::{SparseSource, assign_sparse_address, merge_source_runs},
     mutation::{Change, ReplicaMutation},
     replica_log::{Generation, ReplicaLog, ReplicaState},
 };
@@ -31,6 +32,8 @@ pub enum Detail {
 pub struct Replica {
     log: ReplicaLog,
     pub root: Subtree,
+    /// It lies below the tree, until the replica is imported.
+    pub source: Option<Box<SparseSource>>,
     /// Oldest first, and only for generations that changed the replica.
     overlays: Vec<(Generation, Overlay)>,
     /// `clear_damage` accepted the loss of any page up to this number.
@@ -64,7 +67,8 @@ impl ReplicaState for Replica {
         if self.overlays.last().is_none_or(|(last, _)| *last != generation) {
             self.overlays.push((generation, Overlay::default()));
         }
-        self.overlays.last_mut().expect("an overlay was just ensured").1.insert_change(change);
+        let overlay = &mut self.overlays.last_mut().expect("an overlay was just ensured").1;
+        overlay.insert_change(assign_sparse_address(change).as_ref().unwrap_or(change));
     }
 
     fn get_oldest_generation(&self) -> Option<Generation> {
@@ -77,6 +81,11 @@ impl ReplicaState for Replica {
         } else if mutation == ReplicaMutation::EndSalvage {
             self.salvaged_number = None;
         }
+        SparseSource::apply(&mut self.source, mutation);
+    }
+
+    fn build_layout_image(&self) -> Vec<ReplicaMutation> {
+        self.source.iter().flat_map(|source| source.build_state_image()).collect()
     }
 }
 
@@ -129,7 +138,8 @@ impl Replica {
     /// Whether a block in an overlay overwrites a stored one is unknown until the write-back.
     pub fn estimate_data_block_count(&self) -> u64 {
         let counts = self.list_overlays().map(Overlay::get_data_block_count);
-        counts.fold(self.root.pointer.data_block_count, u64::max)
+        let source_bytes = self.source.as_ref().map_or(0, |source| source.get_data_bytes());
+        counts.fold(self.root.pointer.data_block_count, u64::max) + source_bytes / BLOCK_BYTES
     }
 
     /// Returns the current values of a non-empty prefix of `blocks`, and the prefix's end. Blocks
@@ -140,9 +150,7 @@ impl Replica {
         blocks: Range<u64>,
         detail: Detail,
     ) -> Result<(Vec<Run>, u64), MissingPage> {
-        let summarize = |pointer: &Pointer, range| self.summarize(pointer, range, &blocks, detail);
-        let mut runs = Vec::new();
-        let end = map.list_runs(self.root, blocks.clone(), summarize, &mut runs)?;
+        let (mut runs, end) = self.list_stored_runs(map, blocks.clone(), detail)?;
         let blocks = blocks.start..end;
         for overlay in self.list_overlays() {
             let mut changes = overlay.list_runs(&blocks).peekable();
@@ -154,6 +162,31 @@ impl Replica {
             if let Some(next) = changes.next() {
                 return self.resolve_prefix(map, blocks.start..next.blocks.start, detail);
             }
+        }
+        Ok((runs, end))
+    }
+
+    /// As [`Self::resolve_prefix`], without the overlays.
+    fn list_stored_runs(
+        &self,
+        map: &mut Map,
+        mut blocks: Range<u64>,
+        mut detail: Detail,
+    ) -> Result<(Vec<Run>, u64), MissingPage> {
+        let (mut source_runs, mut runs) = (Vec::new(), Vec::new());
+        if let Some(source) = &self.source {
+            (source_runs, blocks.end) =
+                source.list_runs(self.root.replica, map, blocks.clone(), detail)?;
+        }
+        // The merge needs the tree's versions.
+        if detail == Detail::Allocation && !source_runs.is_empty() {
+            detail = Detail::Values;
+        }
+        let summarize = |pointer: &Pointer, range| self.summarize(pointer, range, &blocks, detail);
+        let end = map.list_runs(self.root, blocks.clone(), summarize, &mut runs)?;
+        if !source_runs.is_empty() {
+            let source_runs = source_runs.into_iter().take_while(|run| run.blocks.start < end);
+            runs = merge_source_runs(source_runs.map(|run| run.split_at(end).0).collect(), runs);
         }
         Ok((runs, end))
     }

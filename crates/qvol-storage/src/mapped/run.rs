@@ -3,9 +3,12 @@
 use std::{mem, ops::Range};
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, Checksums, LogIndex, MAX_ENTRY_BLOCKS};
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, Checksums, LogIndex, MAX_ENTRY_BLOCKS, ReplicaId};
 
-use crate::{Buffer, DATA_FILE_BLOCKS, FileId, Request};
+use crate::{
+    Buffer, DATA_FILE_BLOCKS, Request,
+    import::{is_sparse_address, locate_address},
+};
 
 /// The index of a block in the data files.
 pub type Address = u64;
@@ -15,8 +18,8 @@ pub fn is_adjacent(end: Address, next: Address) -> bool {
     end == next && !next.is_multiple_of(DATA_FILE_BLOCKS)
 }
 
-pub fn build_read(address: Address, buffer: Buffer) -> Request {
-    let (file, index) = FileId::locate_address(address);
+pub fn build_read(replica: ReplicaId, address: Address, buffer: Buffer) -> Request {
+    let (file, index) = locate_address(replica, address);
     Request::Read { file, offset: index * BLOCK_BYTES, buffer }
 }
 
@@ -56,6 +59,10 @@ impl Run {
     pub fn get_addresses(&self) -> Option<Range<Address>> {
         let Content::Data { address: Some(address), .. } = self.content else { return None };
         Some(address..address + self.get_block_count())
+    }
+
+    pub fn is_in_sparse_file(&self) -> bool {
+        self.get_addresses().is_some_and(|addresses| is_sparse_address(addresses.start))
     }
 
     /// Whether this value replaces `earlier`: by version, and at equal versions unless it is corrupt.

@@ -131,6 +131,11 @@ impl Space {
             .saturating_sub(self.get_required_count() + get_map_reserve_count(allocator))
     }
 
+    /// Returns how many more blocks an import may copy. It frees as many, so it may use the map's reserve.
+    pub fn get_importable_count(&self, allocator: &Allocator) -> u64 {
+        self.get_unallocated_count(allocator).saturating_sub(self.get_required_count())
+    }
+
     /// Whether the map has grown into half of its reserve, so that only changes that free space are safe.
     pub fn is_exhausted(&self, allocator: &Allocator) -> bool {
         self.get_unallocated_count(allocator) < self.page_reserve_count / 2

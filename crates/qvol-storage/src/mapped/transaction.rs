@@ -208,7 +208,7 @@ impl Writer<'_> {
         self.changes.pages.entry(id).or_insert_with(|| {
             let page = MissingPage { subtree: *subtree, id, end_block: 0 };
             let buffer = Buffer::new(id.get_copy_count() * BLOCK_SIZE);
-            let request = build_read(id.get_addresses().start, buffer);
+            let request = build_read(subtree.replica, id.get_addresses().start, buffer);
             self.changes.queue.push_back((CheckpointIo::Page { page, is_garbage }, request));
             None
         });

@@ -64,7 +64,6 @@ fn expand_page(page: Option<&Bytes>, output: &mut [u8]) {
 #[derive(Clone, Default)]
 struct SimulatedFile {
     length: u64,
-    reserved_bytes: u64,
     pages: BTreeMap<u64, Bytes>,
     /// By page: the earlier contents that a power loss may bring back, each with the number of the
     /// request that replaced it.
@@ -285,7 +284,7 @@ impl SimulatedDisk {
 
     pub fn get_used_bytes(&self) -> u64 {
         let files = self.files.values();
-        files.map(|file| file.reserved_bytes + file.pages.len() as u64 * BLOCK_BYTES).sum()
+        files.map(|file| file.pages.len() as u64 * BLOCK_BYTES).sum()
     }
 
     pub fn get_written_bytes(&self) -> u64 {
@@ -352,12 +351,6 @@ impl SimulatedDisk {
                     });
                 }
             }
-            Request::GrowAndSync { file } => {
-                self.execute(Request::Sync { file }, start_number)?;
-                let file = self.files.entry(file).or_default();
-                file.length += 1;
-                return Ok(Response::Length(file.length));
-            }
             Request::Punch { file, ranges } => {
                 let content = self.files.get_mut(&file);
                 content.into_iter().for_each(|content| content.punch(&ranges, start_number));
@@ -373,17 +366,9 @@ impl SimulatedDisk {
                 }
                 self.files.remove(&file);
             }
-            Request::Allocate { file, length } => {
-                if length > self.get_free_bytes() {
-                    return Err(DiskError::NoSpace);
-                }
-                let file = self.files.entry(file).or_default();
-                (file.length, file.reserved_bytes) = (length, length);
-            }
             Request::Preallocate { file, bytes, keeps_length } => {
                 self.preallocate(file, bytes, keeps_length)?
             }
-            Request::AllocateRanges { ranges } => self.allocate_ranges(ranges),
             Request::Truncate { file, length } => self.truncate_file(file, length),
             Request::Remove { file } => _ = self.files.remove(&file),
             Request::MeasureSpace => {
@@ -411,18 +396,6 @@ impl SimulatedDisk {
         pages.for_each(|index| _ = file.pages.entry(index).or_default());
         file.length = file.length.max(if keeps_length { 0 } else { bytes.end });
         Ok(())
-    }
-
-    fn allocate_ranges(&mut self, ranges: Vec<(FileId, Range<u64>)>) {
-        let free_page_count = (self.get_free_bytes() / BLOCK_BYTES) as usize;
-        let pages = ranges.into_iter().flat_map(|(id, bytes)| {
-            (bytes.start / BLOCK_BYTES..bytes.end / BLOCK_BYTES).map(move |index| (id, index))
-        });
-        for (id, index) in pages.take(free_page_count) {
-            let file = self.files.entry(id).or_default();
-            file.pages.entry(index).or_default();
-            file.length = file.length.max((index + 1) * BLOCK_BYTES);
-        }
     }
 
     fn write(
@@ -490,7 +463,6 @@ impl Disk for SimulatedDisk {
         latency += match request {
             Request::Sleep { .. } | Request::MeasureSpace => Duration::ZERO,
             Request::Sync { .. }
-            | Request::GrowAndSync { .. }
             | Request::Punch { .. }
             | Request::Write { is_durable: true, .. } => {
                 self.sync_delay + self.queue_operations(SYNC_STAGE_COUNT)

@@ -22,8 +22,8 @@ use crate::{
     buffer::Arena,
     flow::IoClass,
     frame::{DecodeError, FrameBuilder},
+    import::table::PAGE_BLOCKS,
     mutation::Mutation,
-    table::PAGE_BLOCKS,
 };
 
 /// The most batches that are written at once.
@@ -102,10 +102,9 @@ pub struct WalPoint {
 /// Why the WAL started a request.
 #[derive(Clone, Copy, Debug)]
 pub enum WalWrite {
-    /// Large payloads go to block files, and are durable before the frame that refers to them.
+    /// Large payloads go to the data files, and are durable before the frame that refers to them.
     Bypass {
         sequence: u64,
-        file: FileId,
     },
     Frame {
         sequence: u64,
@@ -217,10 +216,6 @@ impl Wal {
 
     pub fn get_capacity(&self) -> u64 {
         self.ring.capacity
-    }
-
-    pub fn get_start_id(&self) -> u64 {
-        self.start_id
     }
 
     pub fn get_salt(&self) -> u64 {
@@ -399,7 +394,7 @@ impl Wal {
             let (file, offset) = (run[0].0, run[0].1 * BLOCK_BYTES);
             let buffers = run.iter().map(|(_, _, bytes)| bytes.clone()).collect();
             let request = Request::Write { file, offset, buffers, is_durable: true };
-            start_write(WalWrite::Bypass { sequence, file }, request);
+            start_write(WalWrite::Bypass { sequence }, request);
             write_count += 1;
         }
         batch.stage = Stage::Bypassing(write_count);

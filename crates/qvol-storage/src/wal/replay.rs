@@ -81,11 +81,6 @@ impl<R: ReplicaState> Replay<R> {
             {
                 continue;
             }
-            if let Some((change, id)) = mutation.get_change().zip(mutation.get_replica())
-                && let Some(replica) = self.state.replicas.get_mut(&id)
-            {
-                replica.require_placed_data(change);
-            }
             self.state.apply(mutation, position);
         }
         self.head =

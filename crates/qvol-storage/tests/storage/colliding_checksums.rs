@@ -2,8 +2,8 @@
 
 use std::{cell::RefCell, ops::Range};
 
-use qvol_core::{BlockContent, Entry, Operation, Storage, compute_checksum};
-use qvol_storage::{EngineOptions, FileId, Request, Side, SimulatedDisk};
+use qvol_core::{Entry, Operation, Storage, compute_checksum};
+use qvol_storage::{EngineOptions, FileId, Request, SimulatedDisk};
 
 use crate::{
     damage::{create_checkpointed, edit_metadata},
@@ -11,7 +11,6 @@ use crate::{
     filtered_disk::FilteredDisk,
     harness::{
         COLLIDING_SEED, FIRST, Harness, TestDisk, build_data, build_entry, convert_to_legacy,
-        repeat_on_mapped_layout,
     },
     io_errors::fail_if,
 };
@@ -25,9 +24,7 @@ fn build_legacy_write(blocks: Range<u64>, number: u64) -> Operation {
 
 fn list_corrupt_blocks(harness: &mut Harness<impl TestDisk>, blocks: Range<u64>) -> Vec<u64> {
     let runs = harness.read(FIRST, blocks).into_iter();
-    runs.filter(|run| run.content == BlockContent::Corrupt)
-        .flat_map(|run| run.get_blocks())
-        .collect()
+    runs.filter(|run| run.is_corrupt()).flat_map(|run| run.get_blocks()).collect()
 }
 
 /// Returns a disk just before a checkpoint's first write, the files in the order of their writes,
@@ -92,7 +89,7 @@ fn stop_in_the_middle_of_the_last_checkpoint_before_an_upgrade_loses_nothing() {
         frame.copy_within(ends[6] + 1..4096, ends[5] + 1);
         let length = u32::from_le_bytes(frame[12..16].try_into().unwrap());
         frame[12..16].copy_from_slice(&(length - (ends[6] - ends[5]) as u32).to_le_bytes());
-        edit_metadata(frame, |metadata| metadata[8] -= 2);
+        edit_metadata(frame, |metadata| metadata[8] = 3);
     });
 }
 
@@ -101,7 +98,7 @@ fn unreadable_block_is_corrupt() {
     let mut harness = create_checkpointed();
     harness.apply(FIRST, build_legacy_write(0..4, 2)).unwrap();
     harness.checkpoint();
-    let (file, offset) = harness.locate_data(FIRST, 2, Side::A);
+    let (file, offset) = harness.locate_data(FIRST, 2);
     harness.get_disk_mut().make_unreadable(file, offset);
     assert_eq!(list_corrupt_blocks(&mut harness, 0..4), [2]);
 }
@@ -112,7 +109,7 @@ fn blocks_that_are_cut_off_a_real_file_are_corrupt() {
     let mut harness = open_harness(directory.path(), MAY_FORMAT);
     harness.apply(FIRST, build_legacy_write(0..4, 1)).unwrap();
     harness.checkpoint();
-    let (file, offset) = harness.locate_data(FIRST, 2, Side::A);
+    let (file, offset) = harness.locate_data(FIRST, 2);
     let subdirectory = if file.is_mapped() { qvol_storage::MAPPED_DIRECTORY } else { "" };
     let path = directory.path().join(subdirectory).join(file.to_string());
     std::fs::File::options().write(true).open(path).unwrap().set_len(offset).unwrap();
@@ -124,7 +121,7 @@ fn unreadable_block_of_a_large_tail_entry_hides_its_data() {
     let mut harness = create_checkpointed();
     harness.append_entry(FIRST, build_entry(2, build_legacy_write(0..64, 2))).unwrap();
     harness.sync();
-    let (file, offset) = harness.locate_data(FIRST, 5, Side::B);
+    let (file, offset) = harness.locate_data(FIRST, 5);
     let harness = harness.restart(|disk| disk.make_unreadable(file, offset));
     assert!(!harness.get_tail(FIRST)[0].operation.is_well_formed());
 }
@@ -159,7 +156,7 @@ fn new_block_whose_write_the_device_lost_is_corrupt() {
         let mut harness = create_checkpointed();
         harness.write(FIRST, 0..4, COLLIDING_SEED + 3);
         harness.checkpoint();
-        let (file, offset) = harness.locate_data(FIRST, 1, Side::A);
+        let (file, offset) = harness.locate_data(FIRST, 1);
         let mut harness = harness.restart(|disk| disk.overwrite_bytes(file, offset, &old_block));
         assert_eq!(list_corrupt_blocks(&mut harness, 0..4), [1]);
     }
@@ -174,7 +171,7 @@ fn legacy_block_with_a_renewed_checksum_is_corrupt_once_the_device_zeroes_it() {
     harness.checkpoint();
     assert_eq!(harness.read(FIRST, 0..4)[0], renewed_run);
     assert_eq!(renewed_run.renew_weak_checksums(), None);
-    let (file, offset) = harness.locate_data(FIRST, 1, Side::A);
+    let (file, offset) = harness.locate_data(FIRST, 1);
     let mut harness = harness.restart(|disk| disk.overwrite_bytes(file, offset, &[0; 4096]));
     assert_eq!(list_corrupt_blocks(&mut harness, 0..4), [1]);
 }
@@ -185,22 +182,10 @@ fn legacy_block_that_the_device_zeroes_before_a_scrub_is_unconfirmed() {
     let mut harness = create_checkpointed();
     harness.apply(FIRST, build_legacy_write(0..4, 2)).unwrap();
     harness.checkpoint();
-    let (file, offset) = harness.locate_data(FIRST, 1, Side::A);
+    let (file, offset) = harness.locate_data(FIRST, 1);
     harness.get_disk_mut().overwrite_bytes(file, offset, &[0; 4096]);
     let run = harness.read(FIRST, 0..4).remove(0);
     let is_unconfirmed = |block: &u64| run.slice(*block..block + 1).is_unconfirmed();
     assert_eq!(Vec::from_iter((0..4).filter(is_unconfirmed)), [1]);
     assert_eq!(run.renew_weak_checksums(), None);
-}
-
-repeat_on_mapped_layout! {
-    stop_in_the_middle_of_a_checkpoint_loses_nothing,
-    stop_in_the_middle_of_the_last_checkpoint_before_an_upgrade_loses_nothing,
-    unreadable_block_is_corrupt,
-    legacy_block_with_a_renewed_checksum_is_corrupt_once_the_device_zeroes_it,
-    blocks_that_are_cut_off_a_real_file_are_corrupt,
-    unreadable_block_of_a_large_tail_entry_hides_its_data,
-    blocks_in_unreadable_pages_of_the_wal_are_corrupt,
-    block_that_is_unreadable_in_both_checkpoints_stays_lost_after_they_are_rewritten,
-    new_block_whose_write_the_device_lost_is_corrupt,
 }

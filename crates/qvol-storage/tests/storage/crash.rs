@@ -12,8 +12,7 @@ use qvol_storage::{EngineOptions, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::{RangeMap, RangeSet};
 
 use crate::harness::{
-    FIRST, Harness, LAYOUT, TestDisk, build_data, build_entry, build_zero, convert_to_legacy,
-    repeat_on_mapped_layout,
+    FIRST, Harness, TestDisk, build_data, build_entry, build_zero, convert_to_legacy,
 };
 
 /// A little more than two extents of the table.
@@ -170,7 +169,7 @@ impl<M: Machine> Scenario<M> {
     pub fn new(mut rng: Rng, machine: M, disk: M::Disk) -> Self {
         let options = EngineOptions {
             wal_bytes: [1 << 20, 1 << 20, 4 << 20][rng.usize(..3)],
-            min_bypass_blocks: [1, 8, u64::MAX][rng.usize(..3)],
+            min_extent_blocks: [1, 8, u64::MAX][rng.usize(..3)],
             moves_hot_blocks: rng.clone().u8(..4) == 0,
             ..EngineOptions::for_simulation()
         };
@@ -458,12 +457,11 @@ impl<M: Machine> Scenario<M> {
 pub fn run_seeds(default_count: u64, run_seed: impl Fn(u64) + Sync + RefUnwindSafe) {
     let variable = std::env::var("QVOL_STORAGE_SEEDS");
     let seed_count = variable.map_or(default_count, |text| text.parse().unwrap());
-    let (run_seed, layout) = (&run_seed, LAYOUT.get());
+    let run_seed = &run_seed;
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(8);
     thread::scope(|scope| {
         for first_seed in 0..thread_count as u64 {
             scope.spawn(move || {
-                LAYOUT.set(layout);
                 for seed in (first_seed..seed_count).step_by(thread_count) {
                     let result = std::panic::catch_unwind(|| run_seed(seed));
                     assert!(result.is_ok(), "seed {seed} failed");
@@ -537,13 +535,4 @@ fn slow_read_of_the_table_does_not_cache_a_page_that_a_write_back_replaced() {
         assert_eq!(harness.get_backlog_bytes(), 0);
         harness.assert_data(FIRST, 0..1, 2);
     }
-}
-
-repeat_on_mapped_layout! {
-    state_after_a_crash_is_a_prefix_of_the_mutations,
-    staged_data_changes_no_state_until_its_mutation,
-    running_out_of_space_loses_and_damages_nothing,
-    transient_io_errors_lose_and_damage_nothing,
-    bursts_of_io_errors_on_a_full_disk_lose_and_damage_nothing,
-    slow_read_of_the_table_does_not_cache_a_page_that_a_write_back_replaced,
 }

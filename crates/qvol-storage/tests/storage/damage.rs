@@ -4,15 +4,12 @@ use qvol_core::{
     BlockContent, BlockRun, Query, RecordKey, ReplicaId, Storage, StorageError, compute_checksum,
 };
 use qvol_storage::{
-    Disk, EngineOptions, FileId, OpenError, Request, SectorDefect, Side, SimulatedDisk,
+    Disk, EngineOptions, FileId, MappedEngine, OpenError, Request, SectorDefect, SimulatedDisk,
 };
 
 use crate::{
     filtered_disk::FilteredDisk,
-    harness::{
-        FIRST, Harness, RECOVERY_INDEX, SECOND, build_data, build_entry, build_write, open_engine,
-        repeat_on_mapped_layout,
-    },
+    harness::{FIRST, Harness, RECOVERY_INDEX, SECOND, build_data, build_entry, build_write},
 };
 
 const PAGE_BYTES: u64 = 4096;
@@ -31,7 +28,7 @@ pub fn create_with_unreadable_tail_entry() -> Harness {
     let mut harness = create_checkpointed();
     harness.append_entry(FIRST, build_entry(2, build_write(0..64, 2))).unwrap();
     harness.sync();
-    let (file, offset) = harness.locate_data(FIRST, 0, Side::B);
+    let (file, offset) = harness.locate_data(FIRST, 0);
     let mut harness = harness.restart(|disk| disk.corrupt_byte(file, offset));
     harness.checkpoint();
     harness
@@ -203,7 +200,8 @@ fn intact_frame_that_does_not_decode_stops_the_start_and_changes_nothing() {
             assert!(matches!(request, Request::Read { .. } | Request::Sync { .. }), "{request:?}");
             Ok(())
         };
-        let result = open_engine(FilteredDisk::new(&mut disk, reject_change), harness.options);
+        let result =
+            MappedEngine::open(FilteredDisk::new(&mut disk, reject_change), harness.options);
         assert!(matches!(result, Err(OpenError::Undecodable { file: other, .. }) if other == file));
     }
 }
@@ -251,55 +249,9 @@ fn one_damaged_checkpoint_copy_is_harmless_and_is_rewritten() {
 }
 
 #[test]
-fn two_damaged_checkpoint_copies_damage_all_replicas() {
-    let harness = create_checkpointed()
-        .restart(|disk| (0..2).for_each(|copy| disk.corrupt_byte(FileId::Checkpoint(copy), 40)));
-    assert_damage(harness, &[FIRST, SECOND]);
-}
-
-#[test]
-fn damaged_table_damages_that_replica_and_can_be_salvaged() {
-    let mut harness = create_checkpointed();
-    harness.write(FIRST, 100..104, 2);
-    harness.checkpoint();
-    let (file, offset) = harness.locate_page(FIRST, 0);
-    let mut harness = harness.restart(|disk| disk.corrupt_byte(file, offset));
-    assert_eq!(harness.run_query(FIRST, Query::Blocks(0..1)), Err(StorageError::Unavailable));
-    let mut harness = assert_damage(harness, &[FIRST]);
-    // What is left can still repair another replica.
-    harness.assert_data(FIRST, 100..104, 2);
-
-    harness.clear_damage(FIRST, RECOVERY_INDEX);
-    harness.sync();
-    let mut harness = harness.restart(|_| {});
-    harness.assert_data(FIRST, 100..104, 2);
-    assert_eq!(harness.read(FIRST, 0..1)[0].content, BlockContent::Corrupt);
-    assert_damage(harness, &[]);
-}
-
-#[test]
-fn zeroed_table_page_is_not_mistaken_for_unwritten_blocks() {
-    let punch = |disk: &mut SimulatedDisk| {
-        let file = FileId::Table(FIRST);
-        disk.run_blocking(Request::Punch { file, ranges: Vec::from_iter(Some(0..PAGE_BYTES)) })
-            .unwrap();
-    };
-    let harness = create_checkpointed().restart(punch);
-    assert_damage(harness, &[FIRST]);
-
-    let mut harness = create_checkpointed();
-    // A start examines only the page that was written last.
-    harness.write(FIRST, 1000..1001, 2);
-    harness.checkpoint();
-    let mut harness = harness.restart(punch);
-    assert_eq!(harness.run_query(FIRST, Query::Blocks(0..1)), Err(StorageError::Unavailable));
-    assert_damage(harness, &[FIRST]);
-}
-
-#[test]
 fn bad_block_is_corrupt_at_its_version_until_it_is_repaired() {
     let mut harness = create_checkpointed();
-    let (file, offset) = harness.locate_data(FIRST, 2, Side::A);
+    let (file, offset) = harness.locate_data(FIRST, 2);
     let mut harness = harness.restart(|disk| disk.corrupt_byte(file, offset));
     let corrupt =
         BlockRun { first_block: 2, block_count: 1, version: 1, content: BlockContent::Corrupt };
@@ -379,25 +331,6 @@ fn random_bit_rot_never_gives_wrong_data() {
 }
 
 #[test]
-fn table_that_is_newer_than_the_wal_reads_the_same_before_and_after_a_write_back() {
-    let mut harness = create_checkpointed();
-    harness.write(FIRST, 0..1, 2);
-    harness.sync();
-    let older = harness.get_disk().clone();
-    harness.write(FIRST, 0..1, 3);
-    harness.checkpoint();
-    let is_log = |file| matches!(file, FileId::Wal | FileId::Checkpoint(_));
-    let mut harness = harness.restart(|disk| disk.restore_files(&older, is_log));
-
-    harness.clear_damage(FIRST, RECOVERY_INDEX);
-    let before_write_back = harness.read(FIRST, 0..1);
-    harness.write(SECOND, 0..1, 4);
-    harness.checkpoint();
-    assert_eq!(harness.read(FIRST, 0..1), before_write_back);
-    harness.restart(|_| {}).assert_data(FIRST, 0..1, 3);
-}
-
-#[test]
 fn scrub_finds_a_bad_page_although_it_is_cached() {
     let mut harness = create_checkpointed();
     harness.assert_data(FIRST, 0..4, 1);
@@ -410,23 +343,4 @@ fn scrub_finds_a_bad_page_although_it_is_cached() {
         omits_data: false,
     };
     assert_eq!(harness.run_query(FIRST, query), Err(StorageError::Unavailable));
-}
-
-repeat_on_mapped_layout! {
-    scrub_finds_a_bad_page_although_it_is_cached,
-    lost_metadata_of_the_last_batch_damages_all_replicas,
-    lost_metadata_of_an_earlier_batch_damages_only_its_replicas,
-    bad_data_in_a_batch_makes_only_that_block_corrupt,
-    tail_entry_with_bad_data_in_the_wal_or_in_both_checkpoints_stays_unreadable,
-    commit_after_a_lost_batch_does_not_apply_the_entry_that_it_replaced,
-    wal_that_is_older_than_the_checkpoint_damages_all_replicas,
-    damaged_free_space_of_the_wal_is_harmless_and_is_stamped_again,
-    intact_frame_that_does_not_decode_stops_the_start_and_changes_nothing,
-    lost_record_damages_its_replica,
-    two_unreadable_batches_in_a_row_damage_all_replicas,
-    missing_wal_damages_all_replicas,
-    one_damaged_checkpoint_copy_is_harmless_and_is_rewritten,
-    bad_block_is_corrupt_at_its_version_until_it_is_repaired,
-    bad_block_of_a_large_tail_entry_hides_its_data_and_is_corrupt_once_committed,
-    random_bit_rot_never_gives_wrong_data,
 }

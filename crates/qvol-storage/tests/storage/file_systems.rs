@@ -22,7 +22,6 @@ use tempfile::TempDir;
 use crate::{
     crash::{Machine, Scenario, run_seeds},
     files::{MAY_FORMAT, create_directory},
-    harness::repeat_on_mapped_layout,
 };
 
 /// XFS needs 300 MiB.
@@ -162,11 +161,6 @@ fn file_system_that_cannot_hold_the_largest_volume_is_refused() {
             assert!(matches!(result, Err(OpenError::FileSizeLimit(_))), "with {options}");
         }
     }
-}
-
-repeat_on_mapped_layout! {
-    xfs_keeps_a_prefix_of_the_mutations_through_crashes_and_full_disks,
-    ext4_keeps_a_prefix_of_the_mutations_through_crashes_and_full_disks,
 }
 
 /// [`Scenario::run`] frees the space, crashes, and then waits for a checkpoint that needs the space.

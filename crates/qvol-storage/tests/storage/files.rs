@@ -4,12 +4,13 @@ use std::{fs, iter, os::unix::fs::MetadataExt, path::Path, thread, time::Duratio
 
 use qvol_core::{BlockContent, Storage, StorageError};
 use qvol_storage::{
-    Backend, Disk, EngineOptions, FileDisk, FileDiskOptions, FileId, OpenError, Request, Side,
+    Backend, Disk, EngineOptions, FileDisk, FileDiskOptions, FileId, MAPPED_DIRECTORY, OpenError,
+    Request,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tempfile::TempDir;
 
-use crate::harness::{FIRST, Harness, SECOND, build_write, build_zero, repeat_on_mapped_layout};
+use crate::harness::{FIRST, Harness, SECOND, build_write, build_zero};
 
 pub const MAY_FORMAT: FileDiskOptions =
     FileDiskOptions { may_format: true, backend: Backend::Auto, capacity_limit: None };
@@ -52,22 +53,17 @@ fn check_life_cycle(backend: Backend) {
         harness = open_harness(directory.path(), options);
         ranges.iter().for_each(|blocks| harness.assert_data(FIRST, blocks.clone(), seed));
     }
-    let get_block_bytes = || -> u64 {
-        Side::BOTH
-            .map(|side| get_file_bytes(directory.path(), FileId::Blocks(FIRST, side)))
-            .iter()
-            .sum()
-    };
-    assert!(get_block_bytes() > 6 << 20);
+    let get_data_bytes =
+        || get_file_bytes(&directory.path().join(MAPPED_DIRECTORY), FileId::Data(0));
+    assert!(get_data_bytes() > 6 << 20);
     harness.apply(FIRST, build_zero(0..1 << 20)).unwrap();
     harness.checkpoint();
-    assert!(get_block_bytes() < 64 << 10);
+    assert_eq!(harness.get_allocated_bytes(FIRST), 0);
     assert_eq!(harness.read(FIRST, 0..64)[0].content, BlockContent::Zero);
 
     harness.delete_replica(FIRST);
-    let paths =
-        FileId::list_replica_files(FIRST).map(|file| directory.path().join(file.to_string()));
-    harness.run_until(|_| !paths.iter().any(|path| path.exists()));
+    harness.checkpoint();
+    assert_eq!(harness.check_space().referenced_block_count, 0);
     assert_eq!(harness.damaged, []);
 }
 
@@ -134,14 +130,11 @@ fn truncated_files_are_noticed_at_start() {
     harness.checkpoint();
     drop(harness);
     drop(wait_for_disk(directory.path(), MAY_FORMAT));
-    for (file, length) in [(FileId::Blocks(FIRST, Side::A), 8200), (FileId::Table(SECOND), 0)] {
-        let path = directory.path().join(file.to_string());
-        fs::File::options().write(true).open(path).unwrap().set_len(length).unwrap();
-    }
+    let path = directory.path().join(MAPPED_DIRECTORY).join(FileId::Data(0).to_string());
+    fs::File::options().write(true).open(path).unwrap().set_len(100).unwrap();
     let mut harness = open_harness(directory.path(), MAY_FORMAT);
     assert_eq!(harness.damaged, [FIRST, SECOND]);
-    harness.assert_data(FIRST, 0..2, 1);
-    assert_eq!(harness.read(FIRST, 0..4)[1].content, BlockContent::Corrupt);
+    assert_eq!(harness.read(FIRST, 0..4)[0].content, BlockContent::Corrupt);
 }
 
 #[test]
@@ -179,8 +172,4 @@ fn only_an_existing_empty_directory_is_formatted_and_only_if_allowed() {
     fs::write(path.join("format"), "qvol data directory, format version 99\n").unwrap();
     let result = FileDisk::open(path, MAY_FORMAT);
     assert!(matches!(result, Err(OpenError::UnsupportedFormat { version: 99, .. })));
-}
-
-repeat_on_mapped_layout! {
-    capacity_limit_makes_the_disk_full,
 }

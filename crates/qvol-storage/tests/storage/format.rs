@@ -4,8 +4,8 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use qvol_core::{BlockContent, Operation, RecordKey, Storage};
 use qvol_storage::{
-    DIRECTORY_VERSION, Disk, DiskError, Engine, EngineOptions, FORMAT_VERSION, FileDiskOptions,
-    FileId, Layout, MAPPED_DIRECTORY_VERSION, MAPPED_FORMAT_VERSION, Request, SimulatedDisk,
+    DIRECTORY_VERSION, Disk, DiskError, EngineOptions, FORMAT_VERSION, FileDiskOptions, FileId,
+    MappedEngine, Request, SimulatedDisk,
 };
 
 use crate::{
@@ -13,8 +13,8 @@ use crate::{
     files::{MAY_FORMAT, create_directory, open_harness},
     filtered_disk::FilteredDisk,
     harness::{
-        COLLIDING_SEED, FIRST, Harness, LAYOUT, TestDisk, build_data, build_entry, build_write,
-        build_zero, convert_to_legacy,
+        COLLIDING_SEED, FIRST, Harness, TestDisk, build_data, build_entry, build_write, build_zero,
+        convert_to_legacy,
     },
 };
 
@@ -57,8 +57,6 @@ fn assert_sample(harness: &mut Harness<impl TestDisk>, version: u32) {
 #[test]
 fn sample_of_each_format_is_readable_and_keeps_its_wal_file() {
     for version in 1..=5 {
-        let is_mapped = [3, 5].contains(&version);
-        let new_version = if is_mapped { MAPPED_DIRECTORY_VERSION } else { DIRECTORY_VERSION };
         let directory = create_directory();
         for (name, bytes) in read_sample(version) {
             fs::write(directory.path().join(name), bytes).unwrap();
@@ -67,9 +65,14 @@ fn sample_of_each_format_is_readable_and_keeps_its_wal_file() {
         for _ in 0..2 {
             assert_sample(&mut open_harness(directory.path(), FileDiskOptions::default()), version);
         }
+        open_harness(directory.path(), FileDiskOptions::default()).import_all();
+        assert_sample(&mut open_harness(directory.path(), FileDiskOptions::default()), version);
+        let paths =
+            FileId::list_replica_files(FIRST).map(|it| directory.path().join(it.to_string()));
+        assert!(!paths.iter().any(|path| path.exists()));
         assert_eq!(wal_file.metadata().unwrap().nlink(), 1);
         let text = fs::read_to_string(directory.path().join("format")).unwrap();
-        assert_eq!(text, format!("qvol data directory, format version {new_version}\n"));
+        assert_eq!(text, format!("qvol data directory, format version {DIRECTORY_VERSION}\n"));
     }
 }
 
@@ -81,9 +84,10 @@ fn migration_survives_a_crash_at_each_request() {
         total_count += 1;
         Ok(())
     };
-    let expected_position = Engine::open(FilteredDisk::new(&mut disk, count_request), options)
-        .unwrap()
-        .get_durable_position();
+    let expected_position =
+        MappedEngine::open(FilteredDisk::new(&mut disk, count_request), options)
+            .unwrap()
+            .get_durable_position();
     for seed in 0..6 {
         for request_count in 0..total_count {
             let mut disk = load_sample(1, seed);
@@ -95,7 +99,7 @@ fn migration_survives_a_crash_at_each_request() {
                         .ok_or(DiskError::Exhausted("crashed".into()))?;
                     Ok(())
                 };
-                _ = Engine::open(FilteredDisk::new(&mut disk, crash), options);
+                _ = MappedEngine::open(FilteredDisk::new(&mut disk, crash), options);
                 if seed % 3 == 0 { disk.kill_process() } else { disk.lose_power() }
             }
             let mut harness = Harness::open(disk, options);
@@ -190,6 +194,10 @@ fn committed_entry_in_a_torn_batch_of_format_1_stays_unconfirmed_if_its_block_co
     replace_with_colliding_block(&mut disk, FileId::Wal, offset);
     let mut harness = Harness::open(disk, EngineOptions::for_simulation()).restart(|_| {});
     assert!(harness.read(FIRST, 0..1)[0].is_unconfirmed(), "the torn block is served");
+    harness.import_all();
+    assert!(harness.read(FIRST, 0..1)[0].is_unconfirmed(), "the import has confirmed it");
+    let renewed = build_data(1..2, 1);
+    assert_eq!(harness.read(FIRST, 1..2)[0].content, BlockContent::Data(renewed));
 }
 
 #[test]
@@ -232,7 +240,13 @@ fn migration_on_a_full_disk_uses_the_reserve_file() {
     disk.run_blocking(Request::Punch { file, ranges: Vec::from_iter(Some(length..2 * length)) })
         .unwrap();
     disk.run_blocking(Request::Sync { file }).unwrap();
-    disk.run_blocking(Request::Allocate { file: FileId::Reserve, length: 1 << 20 }).unwrap();
+    // The data file grows by 1 MiB at once, which is little only beside a WAL of real size.
+    disk.run_blocking(Request::Preallocate {
+        file: FileId::Reserve,
+        bytes: 0..3 << 20,
+        keeps_length: false,
+    })
+    .unwrap();
     disk.set_capacity(disk.get_used_bytes() + (64 << 10));
     assert_sample(&mut Harness::open(disk, EngineOptions::for_simulation()), 1);
 }
@@ -240,13 +254,7 @@ fn migration_on_a_full_disk_uses_the_reserve_file() {
 #[test]
 #[ignore = "run once for each new format version, and commit the result"]
 fn write_sample_of_the_current_format() {
-    write_sample(FORMAT_VERSION);
-    LAYOUT.set(Layout::Mapped);
-    write_sample(MAPPED_FORMAT_VERSION);
-}
-
-fn write_sample(version: u32) {
-    let path = Path::new(SAMPLES).join(format!("format-{version}"));
+    let path = Path::new(SAMPLES).join(format!("format-{DIRECTORY_VERSION}"));
     fs::create_dir(&path).unwrap();
     let mut harness = open_harness(&path, MAY_FORMAT);
     harness.put_record(RecordKey::Replica(FIRST), "promise".into());
@@ -258,125 +266,4 @@ fn write_sample(version: u32) {
     harness.checkpoint();
     harness.write(FIRST, 0..1, 4);
     assert!(harness.get_backlog_bytes() > 0, "the last write must be only in the WAL");
-    _ = fs::remove_file(path.join(FileId::Reserve.to_string()));
-}
-
-/// Archives sparse directories that lost power under a random load, each with a list of its blocks.
-#[test]
-#[ignore = "run once, and commit the result"]
-fn write_aged_samples() {
-    use std::{collections::BTreeSet, fmt::Write, process::Command};
-
-    use qvol_core::{Query, QueryResult, ReplicaId};
-
-    use crate::harness::SECOND;
-    const DELETED: ReplicaId = ReplicaId(3);
-    const YOUNG: ReplicaId = ReplicaId(4);
-    let output = std::env::var("QVOL_SAMPLE_DIRECTORY").unwrap();
-    for seed in 0..200 {
-        let mut rng = fastrand::Rng::with_seed(seed);
-        let options = EngineOptions { layout: Layout::Sparse, ..EngineOptions::for_simulation() };
-        LAYOUT.set(Layout::Sparse);
-        let mut harness = Harness::open(SimulatedDisk::new(seed, <_>::default()), options);
-        for replica in [FIRST, SECOND, DELETED] {
-            harness.create_replica(replica).unwrap();
-        }
-        let change = |harness: &mut Harness, replica, blocks, is_data: bool| {
-            let version = harness.get_progress(replica).unwrap().commit_index + 1;
-            let operation = if is_data { build_write(blocks, version) } else { build_zero(blocks) };
-            harness.run_until(Harness::has_credit);
-            harness.apply(replica, operation).unwrap();
-        };
-        for start in (0..2560).step_by(64) {
-            change(&mut harness, FIRST, start..start + 64, true);
-        }
-        change(&mut harness, DELETED, 0..64, true);
-        change(&mut harness, SECOND, 16_000..70_000, false);
-        let step_count = rng.u32(200..300);
-        for step in 0..step_count {
-            if step + 3 == step_count {
-                harness.delete_replica(DELETED);
-                harness.create_replica(YOUNG).unwrap();
-                change(&mut harness, YOUNG, 0..40, true);
-            }
-            let (replica, start) = match rng.u8(..4) {
-                0 => (SECOND, rng.u64(..6) * 16_300 + rng.u64(..200)),
-                _ => (FIRST, rng.u64(..2500)),
-            };
-            let (length, is_data) = match rng.u8(..20) {
-                0 => (rng.u64(1..40), false),
-                1 if replica == SECOND => (rng.u64(256..600), false),
-                2..6 => (rng.u64(8..=64), true),
-                _ => (rng.u64(1..4), true),
-            };
-            change(&mut harness, replica, start..start + length, is_data);
-        }
-        for (index, blocks) in [(1000, 3000..3002), (1001, 3100..3140)] {
-            harness.append_entry(FIRST, build_entry(index, build_write(blocks, index))).unwrap();
-        }
-        harness.sync();
-        (0..rng.u32(..12)).for_each(|_| harness.run_step());
-        let mut disk = harness.engine.into_disk();
-        disk.lose_power();
-
-        let directory = create_directory();
-        for file in BTreeSet::from_iter(disk.list_files().unwrap()) {
-            let (file, length) = file;
-            let target = fs::File::create(directory.path().join(file.to_string())).unwrap();
-            target.set_len(length).unwrap();
-            for (_, offset) in disk.list_pages().into_iter().filter(|(other, _)| *other == file) {
-                let buffer = qvol_storage::Buffer::new(4096);
-                if let Ok(qvol_storage::Response::Data(page)) =
-                    disk.run_blocking(Request::Read { file, offset, buffer })
-                {
-                    std::os::unix::fs::FileExt::write_all_at(&target, &page, offset).unwrap();
-                }
-            }
-        }
-        let (mut harness, mut text) = (Harness::open(disk, options), String::new());
-        assert_eq!(harness.damaged, []);
-        for replica in [FIRST, SECOND, YOUNG] {
-            let mut start = 0;
-            while start < 1 << 20 {
-                let query = Query::Changes {
-                    blocks: start..1 << 20,
-                    excluded_versions: <_>::default(),
-                    max_bytes: 1 << 20,
-                    omits_data: false,
-                };
-                let Ok(QueryResult::Changes { runs, next_block }) =
-                    harness.run_query(replica, query)
-                else {
-                    panic!()
-                };
-                for run in runs {
-                    let is_data = run.content != BlockContent::Zero;
-                    assert!(
-                        !is_data
-                            || run.content
-                                == BlockContent::Data(build_data(run.get_blocks(), run.version))
-                    );
-                    writeln!(
-                        text,
-                        "{} {} {} {} {}",
-                        replica.0,
-                        run.first_block,
-                        run.block_count,
-                        run.version,
-                        u8::from(is_data)
-                    )
-                    .unwrap();
-                }
-                start = next_block;
-            }
-        }
-        fs::write(directory.path().join("blocks.txt"), text).unwrap();
-        let status = Command::new("tar")
-            .args(["--create", "--sparse", "--gzip", "--numeric-owner", "--file"])
-            .arg(format!("{output}/aged-{seed}.tar.gz"))
-            .arg(".")
-            .current_dir(directory.path())
-            .status();
-        assert!(status.unwrap().success());
-    }
 }

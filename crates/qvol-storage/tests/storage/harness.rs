@@ -1,19 +1,18 @@
 //! Drives an engine as a node's event loop would.
 
 use std::{
-    cell::Cell,
     ops::{Deref, DerefMut, Range},
     time::Duration,
 };
 
 use qvol_core::{
-    BLOCK_BYTES, BLOCK_SIZE, BlockChecksum, BlockContent, BlockData, BlockRun, Entry, Epoch,
-    LogIndex, Operation, Priority, Query, QueryResult, ReplicaId, Storage, StorageError,
-    StorageEvent, compute_checksum,
+    BLOCK_SIZE, BlockChecksum, BlockContent, BlockData, BlockRun, Entry, Epoch, LogIndex,
+    Operation, Priority, Query, QueryResult, ReplicaId, Storage, StorageError, StorageEvent,
+    compute_checksum,
 };
 use qvol_storage::{
-    AnyEngine, BlockLocations, Disk, EngineOptions, FileDisk, FileId, Layout, OpenError, Side,
-    SimulatedDisk, SimulatedDiskOptions, SpaceReport,
+    Disk, EngineOptions, FileDisk, FileId, MappedEngine, SimulatedDisk, SimulatedDiskOptions,
+    SpaceReport,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -27,31 +26,6 @@ pub const COLLIDING_SEED: u64 = 3000;
 /// The node polls at least this often.
 const TICK: Duration = Duration::from_millis(50);
 const MAX_STEP_COUNT: u32 = 1_000_000;
-
-thread_local! {
-    /// The layout of the disks that the thread's test creates.
-    pub static LAYOUT: Cell<Layout> = const { Cell::new(Layout::Sparse) };
-}
-
-/// Repeats tests of the calling module, which state the contract of `Storage`, on the mapped layout.
-macro_rules! repeat_on_mapped_layout {
-    ($($name:ident,)*) => {
-        mod mapped {$(
-            #[test]
-            fn $name() {
-                crate::harness::LAYOUT.set(qvol_storage::Layout::Mapped);
-                super::$name();
-            }
-        )*}
-    };
-}
-pub(crate) use repeat_on_mapped_layout;
-
-pub fn open_engine<D: Disk>(disk: D, options: EngineOptions) -> Result<AnyEngine<D>, OpenError> {
-    // Tests vary only one of the two thresholds.
-    let min_extent_blocks = options.min_bypass_blocks;
-    AnyEngine::open(disk, EngineOptions { layout: LAYOUT.get(), min_extent_blocks, ..options })
-}
 
 pub trait TestDisk: Disk {
     /// Waits for a completion or a tick, and returns the new time.
@@ -74,7 +48,7 @@ impl TestDisk for FileDisk {
 }
 
 pub struct Harness<D = SimulatedDisk> {
-    pub engine: AnyEngine<D>,
+    pub engine: MappedEngine<D>,
     pub options: EngineOptions,
     pub now: Duration,
     pub damaged: Vec<ReplicaId>,
@@ -82,15 +56,15 @@ pub struct Harness<D = SimulatedDisk> {
 }
 
 impl<D> Deref for Harness<D> {
-    type Target = AnyEngine<D>;
+    type Target = MappedEngine<D>;
 
-    fn deref(&self) -> &AnyEngine<D> {
+    fn deref(&self) -> &MappedEngine<D> {
         &self.engine
     }
 }
 
 impl<D> DerefMut for Harness<D> {
-    fn deref_mut(&mut self) -> &mut AnyEngine<D> {
+    fn deref_mut(&mut self) -> &mut MappedEngine<D> {
         &mut self.engine
     }
 }
@@ -120,7 +94,7 @@ impl Harness {
 
 impl<D: TestDisk> Harness<D> {
     pub fn open(disk: D, options: EngineOptions) -> Self {
-        let engine = open_engine(disk, options).unwrap();
+        let engine = MappedEngine::open(disk, options).unwrap();
         let mut harness =
             Self { engine, options, now: Duration::ZERO, damaged: Vec::new(), results: Vec::new() };
         harness.collect_events();
@@ -128,33 +102,19 @@ impl<D: TestDisk> Harness<D> {
         harness
     }
 
-    /// Compares the free space with the maps. The sparse layout has neither.
+    /// Compares the free space with the maps.
     pub fn check_space(&mut self) -> SpaceReport {
-        match &mut self.engine {
-            AnyEngine::Sparse(_) => SpaceReport::default(),
-            AnyEngine::Mapped(engine) => engine.check_space().unwrap(),
-        }
-    }
-
-    /// Returns where `block` and its description are. In the sparse layout, it must be on `side`.
-    pub fn locate_block(&mut self, replica: ReplicaId, block: u64, side: Side) -> BlockLocations {
-        match &mut self.engine {
-            AnyEngine::Sparse(_) => BlockLocations {
-                pages: vec![(FileId::Table(replica), block / 256 * BLOCK_BYTES)],
-                data: vec![(FileId::Blocks(replica, side), block * BLOCK_BYTES)],
-            },
-            AnyEngine::Mapped(engine) => engine.locate_block(replica, block),
-        }
+        self.engine.check_space().unwrap()
     }
 
     /// Returns the file and the offset of the newest data of `block`.
-    pub fn locate_data(&mut self, replica: ReplicaId, block: u64, side: Side) -> (FileId, u64) {
-        self.locate_block(replica, block, side).data.pop().unwrap()
+    pub fn locate_data(&mut self, replica: ReplicaId, block: u64) -> (FileId, u64) {
+        self.locate_block(replica, block).data.pop().unwrap()
     }
 
     /// Returns the file and the offset of the page that holds the version of `block`.
     pub fn locate_page(&mut self, replica: ReplicaId, block: u64) -> (FileId, u64) {
-        self.locate_block(replica, block, Side::A).pages.pop().unwrap()
+        self.locate_block(replica, block).pages.pop().unwrap()
     }
 
     pub fn collect_events(&mut self) {

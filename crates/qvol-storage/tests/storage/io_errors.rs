@@ -3,17 +3,13 @@
 use std::{cell::Cell, time::Duration};
 
 use qvol_core::{BlockContent, Query, QueryResult, Storage, StorageError};
-use qvol_storage::{
-    DiskError, EngineOptions, FileId, Layout, Request, SectorDefect, Side, SimulatedDisk,
-};
+use qvol_storage::{DiskError, EngineOptions, FileId, Request, SectorDefect, SimulatedDisk};
 
 use crate::{
     damage::{assert_damage, create_checkpointed, create_with_unreadable_tail_entry},
     filtered_disk::FilteredDisk,
-    harness::{
-        FIRST, Harness, LAYOUT, SECOND, build_entry, build_write, build_zero,
-        repeat_on_mapped_layout,
-    },
+    harness::{FIRST, Harness, SECOND, build_entry, build_write, build_zero},
+    unreadable_pages::create_with_unreadable_page,
 };
 
 pub fn fail_if(is_failing: bool) -> Result<(), DiskError> {
@@ -71,18 +67,17 @@ fn unreadable_sector_of_the_wal_costs_at_most_the_blocks_in_it() {
 #[test]
 fn unreadable_block_is_the_only_corrupt_one_of_its_read() {
     let mut harness = create_checkpointed();
-    let (file, offset) = harness.locate_data(FIRST, 2, Side::A);
+    let (file, offset) = harness.locate_data(FIRST, 2);
     let mut harness = harness.restart(|disk| disk.make_unreadable(file, offset));
     let runs = harness.read(FIRST, 0..4);
-    let corrupt_runs = runs.iter().filter(|run| run.content == BlockContent::Corrupt);
+    let corrupt_runs = runs.iter().filter(|run| run.content == BlockContent::Unreadable);
     assert!(corrupt_runs.flat_map(|run| run.get_blocks()).eq([2]));
     assert_damage(harness, &[]);
 }
 
 #[test]
-fn table_that_stays_unreadable_damages_only_its_replica() {
-    let mut harness = create_checkpointed().restart(|_| {});
-    harness.get_disk_mut().make_unreadable(FileId::Table(FIRST), 0);
+fn page_that_stays_unreadable_damages_only_its_replica() {
+    let mut harness = create_with_unreadable_page();
     assert_eq!(harness.run_query(FIRST, Query::Blocks(0..1)), Err(StorageError::Unavailable));
     harness.sync();
     assert_damage(harness, &[FIRST]);
@@ -95,10 +90,8 @@ fn outage_of_the_whole_disk_for_some_seconds_damages_nothing() {
         |request: &Request| fail_if(is_failing.get() && !matches!(request, Request::Sleep { .. }));
     let options = EngineOptions::for_simulation();
     let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
-    if harness.get_layout() == Layout::Mapped {
-        // Its start has read the only page of each map. An idle engine drops them.
-        harness.run_for(Duration::from_secs(11));
-    }
+    // The start has read the only page of each map. An idle engine drops them.
+    harness.run_for(Duration::from_secs(11));
     // The WAL, a write that bypasses it, the write-back and a read of the table all fail.
     is_failing.set(true);
     harness.append_entry(SECOND, build_entry(2, build_write(1024..1088, 2))).unwrap();
@@ -171,20 +164,6 @@ fn failed_sync_of_the_table_does_not_bring_back_a_discarded_page() {
 }
 
 #[test]
-fn file_that_stays_unwritable_damages_only_its_replica_and_frees_the_wal() {
-    let mut disk = create_busy_disk();
-    let filter = |request: &Request| {
-        fail_if(matches!(request, Request::Write { file, .. } if file.get_replica() == Some(FIRST)))
-    };
-    let options = EngineOptions::for_simulation();
-    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
-    (2..300).for_each(|seed| harness.write(SECOND, 8..9, seed));
-    assert_eq!(harness.damaged, [FIRST]);
-    drop(harness);
-    assert_damage(Harness::open(disk, options), &[FIRST]);
-}
-
-#[test]
 fn failed_punch_damages_nothing() {
     let mut disk = create_busy_disk();
     let filter = |request: &Request| fail_if(matches!(request, Request::Punch { .. }));
@@ -198,8 +177,7 @@ fn failed_punch_damages_nothing() {
 
 #[test]
 fn short_bursts_of_errors_on_a_disk_that_stays_full_damage_nothing() {
-    let table = (LAYOUT.get() == Layout::Sparse).then_some(FileId::Table(FIRST));
-    for file in [FileId::Checkpoint(0), FileId::Checkpoint(1)].into_iter().chain(table) {
+    for file in [FileId::Checkpoint(0), FileId::Checkpoint(1)] {
         let mut disk = create_checkpointed().engine.into_disk();
         let (error_count, is_full) = (Cell::new(0), Cell::new(true));
         let filter = |request: &Request| match request {
@@ -221,19 +199,6 @@ fn short_bursts_of_errors_on_a_disk_that_stays_full_damage_nothing() {
         harness.checkpoint();
         harness.assert_data(FIRST, 0..1, 2);
     }
-}
-
-#[test]
-fn checkpoint_that_keeps_failing_damages_all_replicas() {
-    let mut disk = create_checkpointed().engine.into_disk();
-    let filter = |request: &Request| {
-        fail_if(matches!(request, Request::Write { file: FileId::Checkpoint(_), .. }))
-    };
-    let mut harness =
-        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
-    harness.write(FIRST, 0..1, 2);
-    harness.run_for(Duration::from_secs(15));
-    assert_eq!(harness.damaged, [FIRST, SECOND]);
 }
 
 #[test]
@@ -271,7 +236,6 @@ fn write_outage_that_starts_before_a_write_back_damages_nothing() {
 
 #[test]
 fn write_back_that_keeps_failing_loses_nothing_and_only_makes_replicas_unwritable() {
-    LAYOUT.set(Layout::Mapped);
     let files = [FileId::Data(0), FileId::Space, FileId::Checkpoint(0), FileId::Checkpoint(1)];
     for (file, restarts) in files.into_iter().flat_map(|file| [(file, false), (file, true)]) {
         let (mut disk, is_failing) = (create_checkpointed().engine.into_disk(), Cell::new(false));
@@ -340,40 +304,4 @@ fn block_is_not_corrupt_while_the_whole_device_fails_reads_for_some_seconds() {
     harness.run_for(Duration::from_secs(3));
     let (_, Ok(QueryResult::Blocks(runs))) = harness.results.remove(0) else { panic!("no blocks") };
     assert_eq!((runs[0].version, runs[0].is_corrupt()), (expected, false));
-}
-
-#[test]
-fn intermittent_write_errors_of_one_replica_stall_the_others_for_under_3_s() {
-    let mut disk = create_busy_disk();
-    let mut write_count = 0;
-    let filter = |request: &Request| {
-        let is_affected = matches!(request, Request::Write { file: FileId::Blocks(FIRST, _), .. });
-        write_count += u32::from(is_affected);
-        fail_if(is_affected && write_count % 7 == 0)
-    };
-    let mut harness =
-        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
-    (0..19).for_each(|index| harness.write(FIRST, 200 + 2 * index..201 + 2 * index, 2));
-    let start_time = harness.now;
-    (2..300).for_each(|seed| harness.write(SECOND, 8..9, seed));
-    let duration = harness.now - start_time;
-    assert!(duration < Duration::from_secs(3), "the other replica's writes took {duration:?}");
-    harness.checkpoint();
-    assert_eq!(harness.damaged, []);
-    (0..19).for_each(|index| harness.assert_data(FIRST, 200 + 2 * index..201 + 2 * index, 2));
-}
-
-repeat_on_mapped_layout! {
-    block_is_not_corrupt_while_the_whole_device_fails_reads_for_some_seconds,
-    one_failed_request_at_any_point_of_a_start_costs_nothing,
-    unreadable_sector_of_the_wal_costs_at_most_the_blocks_in_it,
-    unreadable_block_is_the_only_corrupt_one_of_its_read,
-    outage_of_the_whole_disk_for_some_seconds_damages_nothing,
-    one_failed_write_or_sync_is_repeated,
-    failed_sync_of_the_table_does_not_bring_back_a_discarded_page,
-    failed_punch_damages_nothing,
-    short_bursts_of_errors_on_a_disk_that_stays_full_damage_nothing,
-    wal_outage_of_any_length_only_makes_the_waiting_replicas_unwritable,
-    write_outage_that_starts_before_a_write_back_damages_nothing,
-    failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable,
 }

@@ -6,12 +6,9 @@ use qvol_core::{Entry, Operation, Priority, Query, RecordKey, ReplicaId, Storage
 use qvol_storage::{DeviceCosts, EngineOptions, FileId, Request};
 
 use crate::{
-    damage::{assert_damage, create_checkpointed},
+    damage::create_checkpointed,
     filtered_disk::FilteredDisk,
-    harness::{
-        FIRST, Harness, SECOND, TestDisk, build_data, build_entry, build_write, build_zero,
-        repeat_on_mapped_layout,
-    },
+    harness::{FIRST, Harness, SECOND, TestDisk, build_data, build_entry, build_write, build_zero},
     io_errors::fail_if,
 };
 
@@ -175,12 +172,14 @@ fn light_commits_pass_small_writes_that_outrun_the_write_back() {
 
 #[test]
 fn light_commits_pass_a_checkpoint_that_holds_a_long_tail() {
-    let options = EngineOptions { min_bypass_blocks: u64::MAX, ..<_>::default() };
+    let options = EngineOptions { min_extent_blocks: u64::MAX, ..<_>::default() };
     let mut harness = Harness::create(options);
     let tail = Vec::from_iter((1..=200).map(|index| build_entry(index, build_write(0..64, index))));
     tail.iter().for_each(|entry| harness.append_entry(FIRST, entry.clone()).unwrap());
     harness.sync();
-    let mut harness = harness.restart(|disk| disk.set_costs(COSTS));
+    let mut harness = harness.restart(|_| {});
+    // The start's own requests are timed by the previous harness's clock.
+    harness.get_disk_mut().set_costs(COSTS);
     let latencies = run_light_writer(&mut harness, Duration::from_millis(500), |_| {});
     assert!(latencies.iter().all(|latency| *latency < MAX_LIGHT_LATENCY), "{latencies:?}");
     assert!(harness.get_backlog_bytes() < MIB);
@@ -207,31 +206,6 @@ fn overlapping_light_reads_do_not_starve_the_write_back() {
 }
 
 #[test]
-fn discard_storm_holds_no_checkpoint_and_is_punched_in_full_across_a_restart() {
-    const RANGE_COUNT: u64 = 32_768;
-    let mut harness = create_harness(16 * MIB);
-    let empty_bytes = harness.get_disk().get_used_bytes();
-    (0..RANGE_COUNT / 32).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));
-    harness.checkpoint();
-    let mut writer = HeavyWriter::new(16, |number| {
-        (number < RANGE_COUNT).then(|| build_zero(2 * number..2 * number + 1))
-    });
-    let punch_time = Duration::from_micros(50);
-    harness.get_disk_mut().set_costs(DeviceCosts { punch_time, ..COSTS });
-    let duration = Duration::from_millis(1500);
-    assert_isolated(&run_light_writer(&mut harness, duration, |harness| writer.advance(harness)));
-    assert_eq!(writer.last_index, RANGE_COUNT, "the discards waited for their punches");
-    let get_data_mib =
-        |harness: &Harness| (harness.get_disk().get_used_bytes() - empty_bytes) / MIB;
-    assert!(get_data_mib(&harness) > 200);
-
-    let mut harness = harness.restart(|_| {});
-    harness.checkpoint();
-    assert_eq!(get_data_mib(&harness), 129);
-    (0..RANGE_COUNT).for_each(|index| harness.assert_data(FIRST, 2 * index + 1..2 * index + 2, 1));
-}
-
-#[test]
 fn zeroing_and_deleting_a_whole_volume_leave_the_device_to_a_light_writer() {
     let removals: [fn(&mut Harness); 2] = [
         |harness| harness.apply(FIRST, build_zero(0..1 << 20)).unwrap(),
@@ -244,11 +218,12 @@ fn zeroing_and_deleting_a_whole_volume_leave_the_device_to_a_light_writer() {
         harness.checkpoint();
         remove_data(&mut harness);
         let used_bytes = Cell::new(harness.get_disk().get_used_bytes());
-        assert_isolated(&run_light_writer(&mut harness, Duration::from_secs(3), |harness| {
+        // Space returns to the file system once it has been spare for one to two minutes.
+        assert_isolated(&run_light_writer(&mut harness, Duration::from_secs(130), |harness| {
             let old_bytes = used_bytes.replace(harness.get_disk().get_used_bytes());
             assert!(old_bytes <= used_bytes.get() + MIB, "one step freed over 1 MiB");
         }));
-        assert!(used_bytes.get() < empty_bytes + 2 * MIB);
+        assert!(used_bytes.get() < empty_bytes + 24 * MIB, "{used_bytes:?} after {empty_bytes}");
     }
 }
 
@@ -277,39 +252,6 @@ fn overwrites_that_outrun_the_punches_do_not_fill_the_disk() {
         assert!(!harness.get_space().is_full, "full after {} writes", writer.last_index);
     });
     assert_eq!(writer.last_index, 512);
-}
-
-#[test]
-fn light_writer_does_not_slow_the_freeing_of_a_nearly_full_disk() {
-    let mut harness = create_filled_harness(8 * MIB, Duration::from_millis(20));
-    run_light_writer(&mut harness, LIGHT_INTERVAL, |_| {});
-    let used_bytes = harness.get_disk().get_used_bytes();
-    harness.delete_replica(FIRST);
-    run_light_writer(&mut harness, Duration::from_millis(200), |_| {});
-    assert!(harness.get_disk().get_used_bytes() <= used_bytes - 8 * MIB);
-}
-
-#[test]
-fn stream_of_large_writes_does_not_defer_unlisted_discards() {
-    let options = EngineOptions {
-        wal_bytes: 4 * MIB,
-        max_deferred_punch_bytes: 4 * MIB,
-        max_unused_range_count: 4,
-        ..<_>::default()
-    };
-    let mut harness = Harness::create(options);
-    let list_starts = || (0..64).map(|extent| extent << 14);
-    list_starts().for_each(|start| harness.write(FIRST, start..start + 64, 1));
-    harness.checkpoint();
-    let used_bytes = harness.get_disk().get_used_bytes();
-    harness.write(SECOND, 0..32, 1);
-    list_starts().for_each(|start| harness.apply(FIRST, build_zero(start..start + 63)).unwrap());
-    for seed in 0..240 {
-        harness.write(SECOND, 0..32, seed);
-        harness.run_for(Duration::from_millis(250));
-    }
-    let freed_bytes = used_bytes.saturating_sub(harness.get_disk().get_used_bytes());
-    assert!(freed_bytes > 11 * MIB, "{freed_bytes} bytes of 15.75 MiB were freed");
 }
 
 #[test]
@@ -384,21 +326,6 @@ fn staged_payload_is_written_once_and_an_abandoned_one_is_freed() {
 }
 
 #[test]
-fn unwritable_file_stalls_other_replicas_for_under_2_s() {
-    let mut disk = create_checkpointed().engine.into_disk();
-    let filter = |request: &Request| {
-        fail_if(matches!(request, Request::Write { file, .. } if file.get_replica() == Some(FIRST)))
-    };
-    let options = EngineOptions::for_simulation();
-    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
-    harness.write(FIRST, 0..1, 2);
-    (0..300).for_each(|seed| harness.write(SECOND, 8..9, seed));
-    assert!(harness.now < Duration::from_secs(2), "the writes took {:?}", harness.now);
-    drop(harness);
-    assert_damage(Harness::open(disk, options), &[FIRST]);
-}
-
-#[test]
 fn outage_of_the_device_damages_nothing_although_writes_wait() {
     let (mut disk, is_failing) = (create_checkpointed().engine.into_disk(), Cell::new(false));
     let filter =
@@ -418,15 +345,4 @@ fn outage_of_the_device_damages_nothing_although_writes_wait() {
     is_failing.set(false);
     harness.checkpoint();
     assert_eq!(harness.damaged, []);
-}
-
-repeat_on_mapped_layout! {
-    light_commits_pass_large_writes_which_keep_most_of_the_device,
-    light_commits_pass_large_reads_which_keep_most_of_the_device,
-    light_commits_pass_small_writes_that_outrun_the_write_back,
-    overlapping_light_reads_do_not_starve_the_write_back,
-    records_and_light_writes_find_room_while_the_write_back_is_stuck,
-    disk_of_100_operations_a_second_admits_a_steady_rate_for_90_s,
-    staged_payload_is_written_once_and_an_abandoned_one_is_freed,
-    outage_of_the_device_damages_nothing_although_writes_wait,
 }

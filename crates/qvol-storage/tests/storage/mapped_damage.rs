@@ -5,16 +5,14 @@ use std::time::Duration;
 use qvol_core::{
     BlockContent, Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError, VolumeId,
 };
-use qvol_storage::{EngineOptions, FileId, Layout, Request, SectorDefect, Side, SimulatedDisk};
+use qvol_storage::{EngineOptions, FileId, MappedEngine, Request, SectorDefect, SimulatedDisk};
 use rangemap::RangeSet;
 
 use crate::{
     crash::run_seeds,
     damage::{assert_damage, create_checkpointed},
     filtered_disk::FilteredDisk,
-    harness::{
-        FIRST, Harness, LAYOUT, RECOVERY_INDEX, SECOND, build_write, build_zero, open_engine,
-    },
+    harness::{FIRST, Harness, RECOVERY_INDEX, SECOND, build_write, build_zero},
     io_errors::fail_if,
     mapped_space::{assert_clean, get_used_bytes, write_blocks},
 };
@@ -25,23 +23,19 @@ const SCATTERED_COUNT: u64 = 600;
 
 /// As [`create_checkpointed`]. The first replica also has every other block from 100 on, with seed 2.
 fn create_with_two_levels() -> Harness {
-    LAYOUT.set(Layout::Mapped);
     let mut harness = create_checkpointed();
     write_blocks(&mut harness, FIRST, (0..SCATTERED_COUNT).map(|index| 100 + 2 * index), 2);
     harness.checkpoint();
-    assert_eq!(harness.locate_block(FIRST, 0, Side::A).pages.len(), 2);
+    assert_eq!(harness.locate_block(FIRST, 0).pages.len(), 2);
     harness
 }
 
 #[test]
 fn checkpoints_without_the_format_and_space_files_open_as_mapped_with_damaged_replicas() {
-    LAYOUT.set(Layout::Mapped);
     let backup = create_checkpointed().engine.into_disk();
     let mut disk = SimulatedDisk::new(2, <_>::default());
     disk.restore_files(&backup, |file| matches!(file, FileId::Checkpoint(_)));
-    LAYOUT.set(Layout::Sparse);
     let harness = Harness::open(disk, EngineOptions::for_simulation());
-    assert_eq!(harness.get_layout(), Layout::Mapped);
     assert_damage(harness, &[FIRST, SECOND]);
 }
 
@@ -81,7 +75,7 @@ fn damaged_leaf_causes_doubt_never_reads_as_unwritten_and_spares_the_other_leave
 #[test]
 fn damaged_root_causes_doubt_at_the_start() {
     let mut harness = create_with_two_levels();
-    let (file, offset) = harness.locate_block(FIRST, 0, Side::A).pages[0];
+    let (file, offset) = harness.locate_block(FIRST, 0).pages[0];
     assert_damage(harness.restart(|disk| disk.corrupt_byte(file, offset + 40)), &[FIRST]);
 }
 
@@ -89,7 +83,7 @@ fn damaged_root_causes_doubt_at_the_start() {
 fn replica_with_a_damaged_root_is_recovered_whole() {
     for defect in SectorDefect::ALL {
         let mut harness = create_with_two_levels();
-        let (file, offset) = harness.locate_block(FIRST, 0, Side::A).pages[0];
+        let (file, offset) = harness.locate_block(FIRST, 0).pages[0];
         harness.write(FIRST, 5..6, 3);
         let mut harness = harness.restart(|disk| disk.damage_sector(file, offset, defect));
         assert_eq!(harness.damaged, [FIRST]);
@@ -107,7 +101,6 @@ fn replica_with_a_damaged_root_is_recovered_whole() {
 
 #[test]
 fn one_damaged_page_loses_no_tombstone() {
-    LAYOUT.set(Layout::Mapped);
     let mut harness = create_checkpointed();
     (0..100)
         .for_each(|id| harness.put_record(RecordKey::Tombstone(VolumeId(id)), "tombstone".into()));
@@ -202,7 +195,7 @@ fn damaged_free_space_is_rebuilt_and_costs_no_replica() {
 #[test]
 fn blocks_below_a_lost_page_are_freed_by_the_start_after_its_deletion() {
     let mut harness = create_with_two_levels();
-    let (file, offset) = harness.locate_block(FIRST, 0, Side::A).pages[0];
+    let (file, offset) = harness.locate_block(FIRST, 0).pages[0];
     let mut harness = harness.restart(|disk| {
         (0..2).for_each(|copy| disk.corrupt_byte(file, offset + copy * 4096 + 40));
     });
@@ -239,23 +232,8 @@ fn unreadable_leaf_stalls_other_replicas_for_under_2_s() {
 }
 
 #[test]
-fn directory_keeps_its_layout_whatever_the_options_say() {
-    for (layout, other_layout) in
-        [(Layout::Sparse, Layout::Mapped), (Layout::Mapped, Layout::Sparse)]
-    {
-        LAYOUT.set(layout);
-        let harness = create_checkpointed();
-        LAYOUT.set(other_layout);
-        let mut harness = harness.restart(|_| {});
-        assert_eq!(harness.get_layout(), layout);
-        harness.assert_data(FIRST, 0..4, 1);
-    }
-}
-
-#[test]
 fn any_older_copy_of_some_files_is_noticed_or_loses_nothing() {
     const BLOCK_COUNT: u64 = 1024;
-    LAYOUT.set(Layout::Mapped);
     run_seeds(100, |seed| {
         let (mut rng, options) = (fastrand::Rng::with_seed(seed), EngineOptions::for_simulation());
         let mut harness = Harness::open(SimulatedDisk::new(seed, <_>::default()), options);
@@ -309,7 +287,9 @@ fn start_that_cannot_record_a_loss_succeeds_once_it_can() {
     let harness = harness.restart(|disk| {
         disk.remove_file(DATA);
         disk.set_capacity(disk.get_used_bytes());
-        assert!(open_engine(FilteredDisk::new(disk, |_: &Request| Ok(())), options).is_err());
+        assert!(
+            MappedEngine::open(FilteredDisk::new(disk, |_: &Request| Ok(())), options).is_err()
+        );
         disk.set_capacity(1 << 30);
     });
     assert_damage(harness, &[FIRST, SECOND]);

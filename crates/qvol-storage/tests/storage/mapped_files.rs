@@ -9,14 +9,13 @@ use std::{
 
 use qvol_core::Storage;
 use qvol_storage::{
-    DATA_FILE_COUNT, FileDisk, FileId, Layout, MAPPED_DIRECTORY, MAPPED_DIRECTORY_VERSION,
-    OpenError,
+    DATA_FILE_COUNT, DIRECTORY_VERSION, FileDisk, FileId, MAPPED_DIRECTORY, OpenError,
 };
 use tempfile::TempDir;
 
 use crate::{
     files::{MAY_FORMAT, create_directory, open_harness, wait_for_disk},
-    harness::{FIRST, LAYOUT},
+    harness::FIRST,
 };
 
 const USED_FILES: [FileId; 5] =
@@ -33,7 +32,6 @@ fn write_format(directory: &Path, version: u32) {
 
 /// Returns a closed directory with data in its files and in its WAL.
 fn create_used_directory() -> TempDir {
-    LAYOUT.set(Layout::Mapped);
     let directory = create_directory();
     let mut harness = open_harness(directory.path(), MAY_FORMAT);
     harness.write(FIRST, 0..64, 1);
@@ -50,7 +48,7 @@ fn move_into_the_subdirectory_resumes_after_a_crash_at_each_step() {
     let states = [(7, false, 0), (7, true, 0)].into_iter();
     let moves = [0, 0b1, 0b110, 0b11000, 0b11110, 0b11111];
     for (version, has_subdirectory, moved_bits) in
-        states.chain(moves.map(|bits| (MAPPED_DIRECTORY_VERSION, true, bits)))
+        states.chain(moves.map(|bits| (DIRECTORY_VERSION, true, bits)))
     {
         let directory = create_used_directory();
         let path = directory.path();

@@ -8,13 +8,13 @@ use qvol_core::{
     BLOCK_BYTES, BlockContent, BlockRun, Extent, Operation, Query, QueryResult, RecordKey,
     ReplicaId, Storage, StorageError, VolumeId,
 };
-use qvol_storage::{DiskError, EngineOptions, FileId, Layout, Request};
+use qvol_storage::{DiskError, EngineOptions, FileId, Request};
 use rangemap::RangeSet;
 
 use crate::{
     crash::run_seeds,
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, LAYOUT, SECOND, build_data, build_entry, build_write, build_zero},
+    harness::{FIRST, Harness, SECOND, build_data, build_entry, build_write, build_zero},
 };
 
 const MIB: u64 = 1 << 20;
@@ -22,7 +22,6 @@ const MIB: u64 = 1 << 20;
 const VOLUME_BLOCKS: u64 = 200 << 18;
 
 fn create_harness(wal_bytes: u64) -> Harness {
-    LAYOUT.set(Layout::Mapped);
     Harness::create(EngineOptions { wal_bytes, ..EngineOptions::for_simulation() })
 }
 
@@ -134,7 +133,7 @@ fn small_overwrites_keep_sequential_data_sequential() {
         harness.checkpoint();
         harness.assert_data(FIRST, 0..64, 1);
     }
-    let locate = |block| harness.locate_data(FIRST, block, qvol_storage::Side::A).1;
+    let locate = |block| harness.locate_data(FIRST, block).1;
     let offsets: Vec<_> = (0..64).map(locate).collect();
     assert!(offsets.is_sorted_by(|left, right| left + BLOCK_BYTES == *right), "{offsets:?}");
 }
@@ -355,8 +354,7 @@ fn discard_of_a_hole_fits_after_another_program_fills_the_file_system() {
 
 #[test]
 fn checkpoint_with_long_tails_takes_the_space_of_spare_regions() {
-    let options = EngineOptions { min_bypass_blocks: u64::MAX, ..EngineOptions::for_simulation() };
-    LAYOUT.set(Layout::Mapped);
+    let options = EngineOptions { min_extent_blocks: u64::MAX, ..EngineOptions::for_simulation() };
     let mut harness = Harness::create(options);
     harness.get_disk_mut().set_capacity(48 * MIB);
     harness.run_for(Duration::from_secs(3));
@@ -376,7 +374,6 @@ fn checkpoint_with_long_tails_takes_the_space_of_spare_regions() {
 #[should_panic(expected = "the checkpoint waits for space")]
 fn checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system() {
     let options = EngineOptions { min_extent_blocks: u64::MAX, ..EngineOptions::for_simulation() };
-    LAYOUT.set(Layout::Mapped);
     let mut harness = Harness::create(options);
     harness.write(FIRST, 0..1, 1);
     harness.checkpoint();
@@ -396,9 +393,8 @@ fn checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system()
 
 #[test]
 fn start_on_a_full_file_system_writes_back_a_long_wal() {
-    let (wal_bytes, min_bypass_blocks) = (32 * MIB, u64::MAX);
-    let options = EngineOptions { wal_bytes, min_bypass_blocks, ..EngineOptions::for_simulation() };
-    LAYOUT.set(Layout::Mapped);
+    let (wal_bytes, min_extent_blocks) = (32 * MIB, u64::MAX);
+    let options = EngineOptions { wal_bytes, min_extent_blocks, ..EngineOptions::for_simulation() };
     let mut disk = Harness::create(options).engine.into_disk();
     let block_checkpoints = |request: &Request| match request {
         Request::Sync { file: FileId::Data(_) } => Err(DiskError::Exhausted("injected".into())),
@@ -462,7 +458,6 @@ fn space_that_stays_unused_returns_to_the_file_system_also_across_a_crash() {
 #[test]
 fn deep_maps_in_many_groups_survive_crashes() {
     const BLOCK_COUNT: u64 = 1 << 17;
-    LAYOUT.set(Layout::Mapped);
     run_seeds(4, |seed| {
         let (mut rng, mut harness) = (Rng::with_seed(seed), create_harness(16 * MIB));
         let mut expected = BTreeMap::new();

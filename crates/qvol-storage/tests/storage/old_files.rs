@@ -1,189 +1,148 @@
-//! A single file of a replica that is old, truncated or missing is noticed at start, and an old
-//! page of its table when it is read.
+//! A sparse file that is old, truncated or missing is noticed at a start, and a bad page of a table when
+//! it is read. Neither makes the import store older data.
 
-use std::{cell::Cell, time::Duration};
-
-use fastrand::Rng;
-use qvol_core::{BlockContent, Query, Storage, StorageError};
-use qvol_storage::{DiskError, EngineOptions, FileId, Request, Side, SimulatedDisk};
+use qvol_core::{
+    BLOCK_BYTES, BlockContent, Query, ReplicaId, Storage, StorageError, compute_checksum,
+};
+use qvol_storage::{FileId, SectorDefect, Side, SimulatedDisk};
+use rangemap::RangeSet;
 
 use crate::{
-    crash::run_seeds,
-    damage::{assert_damage, create_checkpointed},
-    filtered_disk::FilteredDisk,
     harness::{FIRST, Harness, RECOVERY_INDEX},
+    sparse_samples::{Driver, Sample, verify_runs},
 };
 
 const TABLE: FileId = FileId::Table(FIRST);
-const BLOCKS: FileId = FileId::Blocks(FIRST, Side::A);
+const SECTOR_BYTES: usize = 512;
+/// Offsets in a sector of a table.
+const WRITE_COUNT_OFFSET: usize = 492;
+const WRITE_BACK_OFFSET: usize = 496;
 
-#[test]
-fn missing_or_truncated_file_damages_that_replica() {
-    for file in [TABLE, BLOCKS] {
-        assert_damage(create_checkpointed().restart(|disk| disk.remove_file(file)), &[FIRST]);
-        let mut harness = create_checkpointed();
-        // The page that was written last is not the one that is cut off.
-        for blocks in [1000..1001, 0..1] {
-            harness.write(FIRST, blocks, 2);
-            harness.checkpoint();
-        }
-        assert_damage(harness.restart(|disk| disk.truncate_file(file, 8192)), &[FIRST]);
+/// Sets a counter to 0 in each of `sectors` of the table, as in a version of them that is still valid.
+fn reset_counters(disk: &mut SimulatedDisk, sectors: std::ops::Range<usize>, offset: usize) {
+    let mut table = disk.read_file(TABLE);
+    for sector in table.chunks_mut(SECTOR_BYTES).take(sectors.end).skip(sectors.start) {
+        sector[offset..][..4].fill(0);
+        let checksum = compute_checksum(&sector[..SECTOR_BYTES - 4]);
+        sector[SECTOR_BYTES - 4..].copy_from_slice(&checksum.to_le_bytes());
     }
+    disk.overwrite_bytes(TABLE, 0, &table);
 }
 
-#[test]
-fn truncated_file_of_a_large_write_that_is_not_written_back_damages_that_replica() {
-    let mut harness = create_checkpointed();
-    harness.write(FIRST, 1024..1088, 2);
-    assert_damage(harness.restart(|disk| disk.truncate_file(BLOCKS, 1050 << 12)), &[FIRST]);
+/// Asserts that exactly `expected` are damaged, also after a restart.
+#[track_caller]
+fn assert_damage(harness: Harness, expected: &[ReplicaId]) -> Harness {
+    assert_eq!(harness.damaged, expected);
+    let harness = harness.restart(|_| {});
+    assert_eq!(harness.damaged, expected);
+    harness
 }
 
-#[test]
-fn older_copy_of_a_file_damages_that_replica_and_an_old_block_is_never_served() {
-    for files in [&[TABLE][..], &[BLOCKS], &[TABLE, BLOCKS]] {
-        let mut harness = create_checkpointed();
-        let backup = harness.get_disk().clone();
-        harness.write(FIRST, 1..2, 2);
-        harness.checkpoint();
-        let harness =
-            harness.restart(|disk| disk.restore_files(&backup, |file| files.contains(&file)));
-        let mut harness = assert_damage(harness, &[FIRST]);
-        if files.len() == 1 {
-            assert_eq!(harness.read(FIRST, 1..2)[0].content, BlockContent::Corrupt);
-        }
-    }
-}
-
-/// The device has lost `lost_write_count` write-backs of the table page that describes block 8.
-fn create_with_outdated_page(earlier_write_count: u64, lost_write_count: u64) -> Harness {
-    let mut harness = create_checkpointed();
-    for _ in 0..earlier_write_count {
-        harness.write(FIRST, 0..4, 1);
-        harness.checkpoint();
-    }
-    let old_page = harness.get_disk().read_file(TABLE);
-    for _ in 0..lost_write_count {
-        harness.write(FIRST, 8..9, 2);
-        // A start examines only the page that was written last.
-        harness.write(FIRST, 1000..1001, 2);
-        harness.checkpoint();
-    }
-    harness.restart(|disk| disk.overwrite_bytes(TABLE, 0, &old_page))
-}
-
-#[test]
-fn outdated_table_page_damages_its_replica_when_it_is_read() {
-    for earlier_write_count in 0..5 {
-        for lost_write_count in [1, 2, 3, 4, 8, 255, 256] {
-            let mut harness = create_with_outdated_page(earlier_write_count, lost_write_count);
-            let result = harness.run_query(FIRST, Query::Blocks(8..9));
-            assert_eq!(result, Err(StorageError::Unavailable), "{lost_write_count} lost writes");
-            assert_eq!(harness.damaged, [FIRST]);
-        }
-    }
-}
-
-#[test]
-fn table_page_of_a_write_back_without_a_checkpoint_does_not_pass_for_its_next_version() {
-    let options = EngineOptions::for_simulation();
-    // Page 0 is stored, and page 1 is new.
-    for (block, restart_count) in [8, 300].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
-        let mut disk = create_checkpointed().engine.into_disk();
-        let is_full = Cell::new(true);
-        let filter = |request: &Request| match request {
-            Request::Write { file: FileId::Checkpoint(_), .. } if is_full.get() => {
-                Err(DiskError::NoSpace)
-            }
-            _ => Ok(()),
-        };
-        for offset in 0..restart_count {
-            let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
-            harness.write(FIRST, block + offset..block + offset + 1, 2);
-            harness.run_for(Duration::from_secs(5));
-            drop(harness);
-            disk.kill_process();
-        }
-        let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
-        if restart_count == 0 {
-            harness.write(FIRST, block..block + 1, 2);
-            harness.run_for(Duration::from_secs(5));
-        }
-        let old_pages = harness.get_disk().get_inner_disk().read_file(TABLE);
-        harness.write(FIRST, block + 5..block + 6, 3);
-        harness.write(FIRST, 1000..1001, 3);
-        harness.run_for(Duration::from_secs(5));
-        is_full.set(false);
-        harness.checkpoint();
-        drop(harness);
-        disk.kill_process();
-        disk.overwrite_bytes(TABLE, 0, &old_pages);
-        let result =
-            Harness::open(disk, options).run_query(FIRST, Query::Blocks(block + 5..block + 6));
-        assert_eq!(
-            result,
-            Err(StorageError::Unavailable),
-            "block {block}, {restart_count} restarts"
-        );
-    }
-}
-
-#[test]
-fn outdated_table_page_can_be_salvaged_with_its_older_blocks() {
-    let mut harness = create_with_outdated_page(0, 1);
-    harness.run_query(FIRST, Query::Blocks(8..9)).unwrap_err();
+/// Salvages and imports [`FIRST`]. Asserts that each block is current or corrupt, and returns the latter.
+fn salvage_replica(mut harness: Harness, sample: &Sample) -> RangeSet<u64> {
     harness.clear_damage(FIRST, RECOVERY_INDEX);
-    harness.assert_data(FIRST, 0..4, 1);
-    harness.checkpoint();
+    harness.damaged.clear();
+    harness.import_all();
     harness.end_salvage(FIRST);
     harness.sync();
     let mut harness = harness.restart(|_| {});
-    harness.assert_data(FIRST, 0..4, 1);
+    let runs = harness.scan_all(FIRST, &RangeSet::new());
+    let (corrupt, intact): (Vec<_>, _) = runs.into_iter().partition(|run| run.is_corrupt());
+    let corrupt_blocks = RangeSet::from_iter(corrupt.iter().map(|run| run.get_blocks()));
+    let mut expected = sample.versions[&FIRST].clone();
+    corrupt_blocks.iter().for_each(|blocks| expected.remove(blocks.clone()));
+    assert_eq!(verify_runs(&intact), expected);
     assert_eq!(harness.damaged, []);
+    corrupt_blocks
 }
 
 #[test]
-fn write_back_that_overwrites_the_evidence_before_a_crash_does_not_hide_the_damage() {
-    for step_count in 0..20 {
-        let mut harness = create_checkpointed();
-        let backup = harness.get_disk().clone();
-        harness.write(FIRST, 1..2, 2);
-        harness.checkpoint();
-        harness.write(FIRST, 2..3, 3);
-        let mut harness = harness.restart(|disk| disk.restore_files(&backup, |file| file == TABLE));
-        (0..step_count).for_each(|_| harness.run_step());
-        assert_eq!(harness.restart(|_| {}).damaged, [FIRST]);
+fn missing_or_truncated_file_damages_that_replica() {
+    let original = Sample::load(0);
+    for file in FileId::list_replica_files(FIRST) {
+        for length in [None, Some(8192)] {
+            let mut sample = original.clone();
+            match length {
+                None => sample.disk.remove_file(file),
+                Some(length) => sample.disk.truncate_file(file, length),
+            }
+            let harness = assert_damage(sample.open(), &[FIRST]);
+            assert!(!salvage_replica(harness, &sample).is_empty());
+        }
     }
 }
 
 #[test]
-fn random_older_copy_of_a_file_is_noticed_or_loses_nothing() {
-    const BLOCK_COUNT: u64 = 1024;
-    run_seeds(100, |seed| {
-        let mut rng = Rng::with_seed(seed);
-        let disk = SimulatedDisk::new(seed, <_>::default());
-        let mut harness = Harness::open(disk, EngineOptions::for_simulation());
-        harness.create_replica(FIRST).unwrap();
-        let (mut seeds, mut backup) = (vec![None; BLOCK_COUNT as usize], None);
-        let backup_round = rng.u64(..4);
-        for round in 0..4 {
-            for _ in 0..rng.u8(1..30) {
-                let (start, seed) = (rng.u64(..BLOCK_COUNT - 16), rng.u64(..));
-                let blocks = start..start + rng.u64(1..16);
-                seeds[blocks.start as usize..blocks.end as usize].fill(Some(seed));
-                harness.write(FIRST, blocks, seed);
-            }
-            if round == backup_round {
-                harness = harness.restart(|disk| backup = Some(disk.clone()));
-            }
+fn older_copy_of_a_table_damages_that_replica() {
+    let mut sample = Sample::load(0);
+    reset_counters(&mut sample.disk, 0..usize::MAX, WRITE_BACK_OFFSET);
+    assert_damage(sample.open(), &[FIRST]);
+}
+
+#[test]
+fn bad_table_sector_damages_its_replica_when_it_is_read_and_costs_only_its_blocks() {
+    let original = Sample::load(0);
+    let (block, _) = original.find_sparse_block(512);
+    let sector = block as usize / 32;
+    // `None` is a lost write. Its blocks are corrupt although they match their checksums.
+    for defect in SectorDefect::ALL.map(Some).into_iter().chain([None]) {
+        let mut sample = original.clone();
+        match defect {
+            Some(it) => sample.disk.damage_sector(TABLE, (sector * SECTOR_BYTES) as u64, it),
+            None => reset_counters(&mut sample.disk, sector..sector + 1, WRITE_COUNT_OFFSET),
         }
-        harness.checkpoint();
-        let restored = rng.choice(FileId::list_replica_files(FIRST)).unwrap();
-        let mut harness =
-            harness.restart(|disk| disk.restore_files(&backup.unwrap(), |file| file == restored));
-        for (block, seed) in (0..).zip(seeds) {
-            if let Some(seed) = seed.filter(|_| harness.damaged.is_empty()) {
-                harness.assert_data(FIRST, block..block + 1, seed);
+        let mut harness = sample.open();
+        assert_eq!(harness.damaged, []);
+        let result = harness.run_query(FIRST, Query::Blocks(block..block + 1));
+        assert_eq!(result, Err(StorageError::Unavailable), "{defect:?}");
+        harness.sync();
+        let mut harness = assert_damage(harness, &[FIRST]);
+        if defect == Some(SectorDefect::Unreadable) {
+            // The page may become readable again, so it is kept.
+            harness.clear_damage(FIRST, RECOVERY_INDEX);
+            let mut driver = Driver::default();
+            for _ in 0..2000 {
+                driver.advance(&mut harness);
+                harness.run_step();
             }
+            assert!(harness.get_import_progress(FIRST).unwrap().blocks.contains(&block));
+            continue;
         }
-    });
+        let corrupt_blocks = salvage_replica(harness, &sample);
+        assert!(corrupt_blocks.contains(&block), "{defect:?}");
+        assert!(corrupt_blocks.into_iter().flatten().all(|it| it / 32 == block / 32));
+    }
+}
+
+#[test]
+fn lost_map_page_does_not_expose_the_older_block_in_the_sparse_file() {
+    let sample = Sample::load(0);
+    let (mut harness, (block, _)) = (sample.open(), sample.find_sparse_block(512));
+    harness.write(FIRST, block..block + 1, 1);
+    harness.checkpoint();
+    let (file, offset) = harness.locate_page(FIRST, block);
+    let mut harness = harness.restart(|disk| disk.corrupt_byte(file, offset));
+    _ = harness.run_query(FIRST, Query::Blocks(block..block + 1));
+    assert_eq!(harness.damaged, [FIRST]);
+    harness.clear_damage(FIRST, RECOVERY_INDEX);
+    for _ in 0..2 {
+        assert_eq!(harness.read(FIRST, block..block + 1)[0].content, BlockContent::Corrupt);
+        harness.import_all();
+    }
+}
+
+#[test]
+fn damaged_payload_of_a_large_entry_in_the_tail_costs_only_its_block() {
+    let mut sample = Sample::load(0);
+    for side in Side::BOTH {
+        sample.disk.corrupt_byte(FileId::Blocks(FIRST, side), 3100 * BLOCK_BYTES);
+    }
+    let mut harness = sample.open();
+    harness.import_all();
+    let mut harness = assert_damage(harness, &[]);
+    assert!(!harness.get_tail(FIRST)[1].operation.is_well_formed());
+    harness.commit_entries(FIRST, 1001);
+    let run = harness.read(FIRST, 3100..3101).remove(0);
+    assert_eq!((run.version, run.content), (1001, BlockContent::Corrupt));
+    harness.assert_data(FIRST, 3101..3140, 1001);
 }

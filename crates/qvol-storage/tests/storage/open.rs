@@ -9,7 +9,7 @@ use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use crate::{
     files::{MAY_FORMAT, create_directory, open_harness},
     filtered_disk::FilteredDisk,
-    harness::{FIRST, Harness, build_entry, build_write, open_engine, repeat_on_mapped_layout},
+    harness::{FIRST, Harness, build_entry, build_write},
 };
 
 #[test]
@@ -18,13 +18,13 @@ fn lack_of_descriptors_or_memory_fails_the_start_and_damages_nothing() {
     let filters: [fn(FileId) -> bool; 3] = [
         |file| matches!(file, FileId::Checkpoint(_)),
         |file| file == FileId::Wal,
-        |file| matches!(file, FileId::Blocks(..)),
+        |file| matches!(file, FileId::Data(_)),
     ];
     for is_affected in filters {
         let mut harness = Harness::create(options);
         harness.write(FIRST, 0..4, 1);
         harness.checkpoint();
-        // Uncommitted, and large enough to bypass the WAL, so the start reads it from a block file.
+        // Uncommitted, and large enough to bypass the WAL, so the start reads it from a data file.
         harness.append_entry(FIRST, build_entry(2, build_write(64..128, 2))).unwrap();
         harness.sync();
         let mut harness = harness.restart(|disk| {
@@ -34,7 +34,7 @@ fn lack_of_descriptors_or_memory_fails_the_start_and_damages_nothing() {
                 }
                 _ => Ok(()),
             };
-            let result = open_engine(FilteredDisk::new(disk, filter), options);
+            let result = MappedEngine::open(FilteredDisk::new(disk, filter), options);
             assert!(matches!(result, Err(OpenError::Disk(DiskError::Exhausted(_)))));
         });
         assert_eq!(harness.damaged, []);
@@ -86,9 +86,4 @@ fn missing_wal_is_replaced_on_a_disk_with_less_room_than_a_new_directory_needs()
         harness.sync();
         assert!(!harness.restart(|_| {}).list_replicas().contains(&FIRST));
     }
-}
-
-repeat_on_mapped_layout! {
-    missing_wal_is_replaced_on_a_disk_with_less_room_than_a_new_directory_needs,
-    file_of_another_user_fails_the_start_and_damages_nothing,
 }

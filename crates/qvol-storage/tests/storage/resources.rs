@@ -2,19 +2,12 @@
 
 use std::time::Duration;
 
-use qvol_core::{
-    BlockContent, BlockRun, Extent, Priority, Query, QueryResult, RecordKey, ReplicaId, Storage,
-    StorageError,
-};
+use qvol_core::{BlockContent, BlockRun, Priority, RecordKey, Storage, StorageError};
 use qvol_storage::{
-    Disk, EngineOptions, FileId, Layout, OpenError, SimulatedDisk, SimulatedDiskOptions,
+    Disk, EngineOptions, FileId, MappedEngine, OpenError, SimulatedDisk, SimulatedDiskOptions,
 };
-use rangemap::RangeSet;
 
-use crate::harness::{
-    FIRST, Harness, SECOND, build_data, build_entry, build_write, build_zero, open_engine,
-    repeat_on_mapped_layout,
-};
+use crate::harness::{FIRST, Harness, SECOND, build_data, build_entry, build_write, build_zero};
 
 const MIB: u64 = 1 << 20;
 
@@ -24,7 +17,7 @@ fn create_harness() -> Harness {
 
 #[test]
 fn tail_larger_than_the_wal_survives_checkpoints_and_a_restart() {
-    let options = EngineOptions { min_bypass_blocks: u64::MAX, ..EngineOptions::for_simulation() };
+    let options = EngineOptions { min_extent_blocks: u64::MAX, ..EngineOptions::for_simulation() };
     let mut harness = Harness::create(options);
     let tail: Vec<_> =
         (1..=32).map(|index| build_entry(index, build_write(0..64, index))).collect();
@@ -46,56 +39,6 @@ fn stalled_disk_gives_busy_at_a_bounded_backlog_and_then_recovers() {
     assert!(harness.get_backlog_bytes() < 18 * MIB);
     harness.checkpoint();
     harness.write(FIRST, 0..1, 0);
-}
-
-#[test]
-fn large_writes_are_written_once_and_free_their_old_space() {
-    let options = EngineOptions { wal_bytes: 16 * MIB, ..EngineOptions::default() };
-    let mut harness = Harness::create(options);
-    let (old_used, old_written) =
-        (harness.get_disk().get_used_bytes(), harness.get_disk().get_written_bytes());
-    for seed in 0..3 {
-        (0..128).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, seed));
-    }
-    harness.checkpoint();
-    assert!(harness.get_disk().get_written_bytes() - old_written < 3 * 33 * MIB);
-    assert!(harness.get_disk().get_used_bytes() - old_used < 33 * MIB);
-    assert_eq!(harness.get_allocated_bytes(FIRST), 32 * MIB);
-    harness.restart(|_| {}).assert_data(FIRST, 100..164, 2);
-}
-
-#[test]
-fn discard_of_200_gb_frees_space_and_neither_it_nor_queries_scan() {
-    const BLOCK_COUNT: u64 = 200 << 18;
-    let mut harness = create_harness();
-    let empty_bytes = harness.get_disk().get_used_bytes();
-    (0..50).for_each(|index| harness.write(FIRST, index << 20..(index << 20) + 64, index));
-    harness.checkpoint();
-    let mut harness = harness.restart(|_| {});
-    let (old_read, old_written) =
-        (harness.get_disk().get_read_bytes(), harness.get_disk().get_written_bytes());
-
-    let build_query = |excluded_versions| Query::Changes {
-        blocks: 0..BLOCK_COUNT,
-        excluded_versions: RangeSet::from_iter([excluded_versions]),
-        max_bytes: 1 << 20,
-        omits_data: false,
-    };
-    let unchanged = QueryResult::Changes { runs: Vec::new(), next_block: BLOCK_COUNT };
-    assert_eq!(harness.run_query(FIRST, build_query(1..51)), Ok(unchanged));
-    harness.apply(FIRST, build_zero(0..BLOCK_COUNT)).unwrap();
-    harness.checkpoint();
-    let content = BlockContent::Zero;
-    let runs = vec![BlockRun { first_block: 0, block_count: BLOCK_COUNT, version: 51, content }];
-    let discarded = QueryResult::Changes { runs, next_block: BLOCK_COUNT };
-    assert_eq!(harness.run_query(FIRST, build_query(1..51)), Ok(discarded));
-    let extents = QueryResult::Extents(vec![Extent { length: 200 << 30, is_zero: true }]);
-    assert_eq!(harness.run_query(FIRST, Query::Extents(0..BLOCK_COUNT)), Ok(extents));
-
-    assert_eq!(harness.get_allocated_bytes(FIRST), 0);
-    assert_eq!(harness.get_disk().get_read_bytes(), old_read);
-    assert!(harness.get_disk().get_written_bytes() - old_written < 64 << 10);
-    assert!(harness.get_disk().get_used_bytes() - empty_bytes < 256 << 10);
 }
 
 #[test]
@@ -162,23 +105,6 @@ fn disk_reports_full_before_it_refuses_and_a_discard_frees_it() {
 }
 
 #[test]
-fn discard_without_a_reserve_frees_as_many_blocks_as_it_takes_table_pages() {
-    let mut harness = create_harness();
-    // Table page 1 has one data block, and page 65, in the next extent, has two.
-    harness.write(FIRST, 256..257, 1);
-    harness.write(FIRST, 65 * 256..65 * 256 + 2, 1);
-    harness.run_for(Duration::from_secs(60));
-    let used_bytes = harness.get_disk().get_used_bytes();
-    harness.get_disk_mut().set_capacity(used_bytes);
-    harness.run_for(Duration::from_secs(3));
-    assert_eq!(harness.apply(FIRST, build_zero(255..513)), Err(StorageError::NoSpace));
-    harness.assert_data(FIRST, 256..257, 1);
-    for blocks in [256..257, 256..513, 65 * 256 - 1..66 * 256 + 1] {
-        assert_eq!(harness.apply(FIRST, build_zero(blocks.clone())), Ok(()), "blocks={blocks:?}");
-    }
-}
-
-#[test]
 fn disk_filled_by_another_program_keeps_records_restarts_and_deletes() {
     let mut harness = create_harness();
     (0..32).for_each(|index| harness.write(SECOND, index * 64..(index + 1) * 64, 1));
@@ -200,42 +126,6 @@ fn disk_filled_by_another_program_keeps_records_restarts_and_deletes() {
     harness.run_until(|harness| !harness.get_space().is_full);
     harness.write(FIRST, 0..4, 2);
     assert_eq!(harness.damaged, []);
-}
-
-#[test]
-fn full_disk_accepts_writes_before_all_deleted_files_are_removed() {
-    let mut harness = create_harness();
-    let replicas: Vec<_> = (10..210).map(ReplicaId).collect();
-    for &replica in &replicas {
-        harness.create_replica(replica).unwrap();
-        harness.write(replica, 0..16, 1);
-    }
-    harness.checkpoint();
-    let used_bytes = harness.get_disk().get_used_bytes();
-    harness.get_disk_mut().set_capacity(used_bytes);
-    harness.write(FIRST, 0..32, 1);
-    harness.run_until(|harness| harness.get_disk().get_used_bytes() < used_bytes);
-    assert!(harness.get_space().is_full);
-
-    // The 600 removals take 30 s, and the space is measured every 2 s.
-    harness.get_disk_mut().set_latency(Duration::from_millis(50), Duration::from_millis(50));
-    replicas.iter().for_each(|&replica| harness.delete_replica(replica));
-    harness.run_until(|harness| !harness.get_space().is_full);
-    assert!(harness.get_disk().get_used_bytes() > used_bytes / 2);
-    harness.write(FIRST, 0..4, 2);
-    assert_eq!(harness.damaged, []);
-}
-
-#[test]
-fn two_thousand_replicas_are_created_without_files_and_all_work() {
-    let mut harness = create_harness();
-    let replicas: Vec<_> = (10..2010).map(ReplicaId).collect();
-    replicas.iter().for_each(|&replica| harness.create_replica(replica).unwrap());
-    harness.sync();
-    assert!(harness.get_disk().get_used_bytes() < 3 * MIB);
-    replicas.iter().for_each(|&replica| harness.write(replica, 5..6, replica.0));
-    let mut harness = harness.restart(|_| {});
-    replicas.iter().for_each(|&replica| harness.assert_data(replica, 5..6, replica.0));
 }
 
 #[test]
@@ -287,7 +177,7 @@ fn full_disk_takes_overwrites_as_entries_and_as_repairs() {
     harness.checkpoint();
     assert!(harness.get_space().is_full);
     // Longer tails than these would outgrow the mapped layout's checkpoint.
-    assert_eq!(harness.accepts_overwrites(), harness.get_layout() == Layout::Sparse);
+    assert!(!harness.accepts_overwrites());
     for (replica, first_block, expected) in
         [(FIRST, 0, Ok(())), (SECOND, hole, Err(StorageError::NoSpace))]
     {
@@ -302,81 +192,14 @@ fn full_disk_takes_overwrites_as_entries_and_as_repairs() {
 fn too_small_a_disk_or_wal_is_refused() {
     let disk =
         SimulatedDisk::new(0, SimulatedDiskOptions { capacity_bytes: 2 * MIB, ..<_>::default() });
-    let result = open_engine(disk.clone(), EngineOptions::for_simulation());
+    let result = MappedEngine::open(disk.clone(), EngineOptions::for_simulation());
     assert!(matches!(result, Err(OpenError::NotEnoughSpace { .. })));
-    let result = open_engine(disk, EngineOptions { wal_bytes: 4096, ..<_>::default() });
+    let result = MappedEngine::open(disk, EngineOptions { wal_bytes: 4096, ..<_>::default() });
     assert!(matches!(result, Err(OpenError::WalTooSmall(4096))));
 }
 
 #[test]
-fn punching_holds_up_no_checkpoint_and_resumes_after_a_restart() {
-    let mut harness = create_harness();
-    (0..200).for_each(|index| harness.write(FIRST, index << 14..(index << 14) + 64, index));
-    harness.checkpoint();
-    let full_bytes = harness.get_disk().get_used_bytes();
-    harness.apply(FIRST, build_zero(0..200 << 14)).unwrap();
-    harness.run_until(|harness| harness.get_backlog_bytes() == 0);
-    assert!(harness.get_disk().get_used_bytes() > full_bytes / 2);
-
-    let mut harness = harness.restart(|_| {});
-    let last_extent = 199 << 14;
-    harness.write(FIRST, last_extent..last_extent + 64, 1);
-    harness.checkpoint();
-    assert!(harness.get_disk().get_used_bytes() < 4 * MIB);
-    harness.assert_data(FIRST, last_extent..last_extent + 64, 1);
-}
-
-#[test]
-fn punches_beside_small_writes_are_small() {
-    let mut harness = Harness::create(EngineOptions { wal_bytes: 4 * MIB, ..<_>::default() });
-    (0..64).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));
-    harness.checkpoint();
-    harness.apply(FIRST, build_zero(0..64 * 64)).unwrap();
-    let full_bytes = harness.get_disk().get_used_bytes();
-    let mut used_bytes = full_bytes;
-    for seed in 0..2000 {
-        harness.write(FIRST, 1 << 20..(1 << 20) + 1, seed);
-        harness.run_for(Duration::from_millis(1));
-        let previous_bytes =
-            std::mem::replace(&mut used_bytes, harness.get_disk().get_used_bytes());
-        assert!(previous_bytes < used_bytes + 4 * MIB, "from {previous_bytes} to {used_bytes}");
-    }
-    assert!(full_bytes - used_bytes > 12 * MIB);
-}
-
-#[test]
-fn many_small_discards_are_all_punched() {
-    let mut harness = Harness::create(EngineOptions { wal_bytes: 128 * MIB, ..<_>::default() });
-    (0..512).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));
-    harness.checkpoint();
-    let full_bytes = harness.get_disk().get_used_bytes();
-    (0..16_384)
-        .for_each(|index| harness.apply(FIRST, build_zero(2 * index..2 * index + 1)).unwrap());
-    harness.checkpoint();
-    assert!(full_bytes - harness.get_disk().get_used_bytes() > 63 * MIB);
-    harness.assert_data(FIRST, 32_767..32_768, 1);
-}
-
-#[test]
-fn write_back_that_runs_out_of_space_is_repeated_once_space_is_freed() {
-    let mut harness = create_harness();
-    (0..40).for_each(|index| harness.write(FIRST, index << 12..(index << 12) + 1, index));
-    harness.get_disk_mut().set_capacity(0);
-    harness.run_for(Duration::from_secs(10));
-    assert!(harness.get_space().is_full && harness.get_backlog_bytes() > 0);
-    assert_eq!(harness.apply(FIRST, build_write(1..2, 0)), Err(StorageError::NoSpace));
-    assert!(!harness.accepts_overwrites());
-
-    harness.get_disk_mut().set_capacity(64 * MIB);
-    harness.checkpoint();
-    harness.run_until(|harness| !harness.get_space().is_full);
-    assert_eq!(harness.damaged, []);
-    let mut harness = harness.restart(|_| {});
-    (0..40).for_each(|index| harness.assert_data(FIRST, index << 12..(index << 12) + 1, index));
-}
-
-#[test]
-fn scattered_writes_allocate_only_their_blocks_and_table_pages() {
+fn scattered_writes_allocate_only_their_blocks_and_pages() {
     let mut harness = create_harness();
     let empty_bytes = harness.get_disk().get_used_bytes();
     let list_blocks = || (0..600).map(|index| index * 9000..index * 9000 + 1);
@@ -391,42 +214,12 @@ fn scattered_writes_allocate_only_their_blocks_and_table_pages() {
 }
 
 #[test]
-fn stream_of_large_writes_defers_a_bounded_amount_of_punching() {
-    let (wal_bytes, max_deferred_punch_bytes) = (4 * MIB, 8 * MIB);
-    let mut harness =
-        Harness::create(EngineOptions { wal_bytes, max_deferred_punch_bytes, ..<_>::default() });
-    let mut max_used_bytes = 0;
-    for seed in 0..2 {
-        for index in 0..128 {
-            harness.write(FIRST, index * 64..(index + 1) * 64, seed);
-            max_used_bytes = harness.get_disk().get_used_bytes().max(max_used_bytes);
-        }
-    }
-    harness.checkpoint();
-    let excess_bytes = max_used_bytes - harness.get_disk().get_used_bytes();
-    assert!((8 * MIB..=12 * MIB).contains(&excess_bytes), "{excess_bytes} bytes were unused");
-}
-
-#[test]
-fn power_loss_restores_no_punched_space_that_a_checkpoint_has_dropped() {
-    let mut harness = create_harness();
-    let replicas: Vec<_> = (10..18).map(ReplicaId).collect();
-    for &replica in &replicas {
-        harness.create_replica(replica).unwrap();
-        harness.write(replica, 0..64, 1);
-    }
-    harness.checkpoint();
-    replicas.iter().for_each(|&replica| harness.apply(replica, build_zero(0..64)).unwrap());
-    harness.checkpoint();
-    harness.write(FIRST, 0..1, 1);
-    harness.checkpoint();
-    let used_bytes = harness.get_disk().get_used_bytes();
-    assert_eq!(harness.restart(|_| {}).get_disk().get_used_bytes(), used_bytes);
-}
-
-#[test]
 fn memory_of_a_burst_shrinks_under_light_load_and_is_freed_when_idle() {
-    let mut harness = Harness::create(EngineOptions { wal_bytes: 64 * MIB, ..<_>::default() });
+    let mut harness = Harness::create(EngineOptions {
+        wal_bytes: 64 * MIB,
+        min_extent_blocks: 32,
+        ..<_>::default()
+    });
     for first_block in (0..8192).step_by(16) {
         harness.write(FIRST, first_block..first_block + 16, 1);
     }
@@ -445,25 +238,6 @@ fn memory_of_a_burst_shrinks_under_light_load_and_is_freed_when_idle() {
     harness.run_for(Duration::from_secs(6));
     assert_eq!(harness.get_memory_bytes(), 0);
     harness.assert_data(FIRST, 0..64, 1);
-}
-
-#[test]
-fn sequential_reads_load_the_table_ahead() {
-    const PAGE_BLOCKS: u64 = 256;
-    let mut harness = create_harness();
-    (0..100).for_each(|page| harness.write(FIRST, page * PAGE_BLOCKS..page * PAGE_BLOCKS + 1, 1));
-    harness.checkpoint();
-    let mut harness = harness.restart(|_| {});
-    harness.run_for(Duration::from_secs(1));
-    let mut waiting_read_count = 0;
-    for page in 0..100 {
-        // These blocks are holes, so a read waits only for the table.
-        let start_time = harness.now;
-        harness.read(FIRST, page * PAGE_BLOCKS + 64..page * PAGE_BLOCKS + 128);
-        waiting_read_count += u32::from(harness.now > start_time);
-        harness.run_for(Duration::from_millis(10));
-    }
-    assert!((1..=10).contains(&waiting_read_count), "{waiting_read_count} reads waited");
 }
 
 #[test]
@@ -486,8 +260,8 @@ fn caches_give_way_to_the_buffers_of_the_node_until_those_shrink() {
         }
         harness.get_memory_bytes() as u64 / MIB
     };
-    // The buffers take the WAL's share, then the block cache's, then the table cache's.
-    assert_eq!([0, 7 << 20, 100 << 20, 0].map(&mut measure_memory), [8, 5, 1, 8]);
+    // The buffers take the WAL's share, and then the block cache's. The map has only a few pages.
+    assert_eq!([0, 7 << 20, 100 << 20, 0].map(&mut measure_memory), [4, 1, 0, 4]);
 }
 
 #[test]
@@ -572,22 +346,4 @@ fn record_of_over_half_the_wal_does_not_block_it() {
         harness.run_for(Duration::from_secs(10));
         assert!(harness.get_durable_position() >= position, "the WAL is blocked");
     }
-}
-
-repeat_on_mapped_layout! {
-    tail_larger_than_the_wal_survives_checkpoints_and_a_restart,
-    stalled_disk_gives_busy_at_a_bounded_backlog_and_then_recovers,
-    reads_of_recent_writes_and_cached_blocks_complete_at_once,
-    writers_that_outrun_the_write_back_are_slowed_without_a_stall,
-    disk_reports_full_before_it_refuses_and_a_discard_frees_it,
-    disk_filled_by_another_program_keeps_records_restarts_and_deletes,
-    wal_with_dirty_writes_is_resized_at_the_first_start_that_has_room,
-    records_of_almost_half_the_wal_do_not_block_it,
-    full_disk_takes_overwrites_as_entries_and_as_repairs,
-    too_small_a_disk_or_wal_is_refused,
-    memory_of_a_burst_shrinks_under_light_load_and_is_freed_when_idle,
-    large_writes_leave_memory_before_they_are_written_back,
-    flooded_slow_disk_gets_a_short_queue_and_keeps_room_for_records,
-    repairs_on_a_slow_disk_get_only_the_credit_that_entries_leave,
-    stuck_wal_ends_the_credit_before_any_write_back,
 }

@@ -3,15 +3,12 @@
 use std::{cell::Cell, time::Duration};
 
 use qvol_core::{BlockContent, BlockData, Operation, Query, RecordKey, Storage};
-use qvol_storage::{EngineOptions, FileId, OpenError, Request, SimulatedDisk};
+use qvol_storage::{EngineOptions, FileId, Request, SimulatedDisk};
 
 use crate::{
     damage::{assert_damage, corrupt_frame, create_checkpointed},
     filtered_disk::FilteredDisk,
-    harness::{
-        FIRST, Harness, RECOVERY_INDEX, SECOND, build_entry, build_write, open_engine,
-        repeat_on_mapped_layout,
-    },
+    harness::{FIRST, Harness, RECOVERY_INDEX, SECOND, build_entry, build_write},
     io_errors::{create_busy_disk, fail_if},
 };
 
@@ -74,51 +71,15 @@ fn start_on_a_wholly_unreadable_wal_takes_under_30_s() {
 }
 
 #[test]
-fn start_on_a_full_disk_uses_the_reserve_file_to_record_a_loss() {
-    let defects: [fn(&mut SimulatedDisk); 2] =
-        [|disk| disk.remove_file(FileId::Table(FIRST)), |disk| corrupt_frame(disk, 1, 30)];
-    // With some of these lengths, the record of the loss makes the checkpoint one page longer.
-    for record_length in (3800..4096).step_by(16) {
-        for inject_defect in defects {
-            let mut harness = create_checkpointed();
-            harness.put_record(RecordKey::Replica(SECOND), vec![1; record_length].into());
-            harness.write(FIRST, 0..1, 2);
-            harness.checkpoint();
-            harness.write(FIRST, 8..9, 2);
-            harness.write(SECOND, 8..12, 2);
-            let mut harness = harness.restart(|disk| {
-                inject_defect(disk);
-                disk.set_capacity(disk.get_used_bytes());
-            });
-            assert_eq!(harness.damaged, [FIRST]);
-            harness.assert_data(SECOND, 8..12, 2);
-        }
-    }
-}
-
-#[test]
-fn start_that_has_no_space_to_record_a_loss_succeeds_once_there_is_some() {
-    let mut harness = create_checkpointed();
-    harness.write(FIRST, 8..9, 2);
-    harness.write(SECOND, 8..12, 2);
-    let options = harness.options;
-    let mut harness = harness.restart(|disk| {
-        corrupt_frame(disk, 1, 30);
-        disk.set_capacity(0);
-        let result = open_engine(FilteredDisk::new(disk, |_: &Request| Ok(())), options);
-        assert!(matches!(result, Err(OpenError::WriteBackFailed)));
-        disk.set_capacity(1 << 30);
-    });
-    harness.assert_data(SECOND, 8..12, 2);
-    assert_damage(harness, &[FIRST]);
-}
-
-#[test]
 fn damage_that_was_cleared_does_not_cover_a_batch_that_is_lost_later() {
     let mut harness = create_checkpointed();
     harness.write(FIRST, 1000..1001, 2);
     harness.checkpoint();
-    let mut harness = harness.restart(|disk| disk.corrupt_byte(FileId::Table(FIRST), 0));
+    let (file, offset) = harness.locate_page(FIRST, 0);
+    let mut harness = harness.restart(|_| {});
+    // An idle engine drops the page that its start has read.
+    harness.run_for(Duration::from_secs(11));
+    harness.get_disk_mut().corrupt_byte(file, offset);
     harness.write(FIRST, 2000..2001, 3);
     harness.run_query(FIRST, Query::Blocks(0..1)).unwrap_err();
     harness.sync();
@@ -187,7 +148,7 @@ fn checkpoints_from_several_laps_ago_damage_all_replicas() {
 fn start_reads_only_the_live_part_of_the_wal_and_still_finds_a_lost_batch() {
     const MIB: u64 = 1 << 20;
     let options =
-        EngineOptions { wal_bytes: 64 * MIB, min_bypass_blocks: u64::MAX, ..<_>::default() };
+        EngineOptions { wal_bytes: 64 * MIB, min_extent_blocks: u64::MAX, ..<_>::default() };
     // The live part starts in the first lap, before the ring's end, and in the second lap.
     for write_count in [1, 240, 300] {
         let mut harness = Harness::create(options);
@@ -208,14 +169,4 @@ fn start_reads_only_the_live_part_of_the_wal_and_still_finds_a_lost_batch() {
         assert_eq!(harness.damaged, [FIRST]);
         harness.assert_data(SECOND, 8..9, 2);
     }
-}
-
-repeat_on_mapped_layout! {
-    start_reads_only_the_live_part_of_the_wal_and_still_finds_a_lost_batch,
-    outage_of_some_seconds_at_any_point_of_a_start_costs_nothing,
-    start_on_a_wholly_unreadable_wal_takes_under_30_s,
-    batch_with_a_large_record_is_found_after_the_end_of_the_ring,
-    copy_of_the_wal_in_a_volume_is_not_taken_for_batches,
-    wal_of_another_disk_damages_all_replicas,
-    checkpoints_from_several_laps_ago_damage_all_replicas,
 }

@@ -5,14 +5,14 @@ use std::{collections::BTreeMap, time::Duration};
 use fastrand::Rng;
 use qvol_core::{BlockContent, LogIndex, RecordKey, ReplicaId, Storage, WalPosition};
 use qvol_storage::{
-    Disk, DiskError, EngineOptions, FileId, MIN_WAL_BYTES, Request, SECTOR_SIZE, SectorDefect,
-    SimulatedDisk, SimulatedDiskOptions,
+    Disk, DiskError, EngineOptions, FileId, MIN_WAL_BYTES, MappedEngine, Request, SECTOR_SIZE,
+    SectorDefect, SimulatedDisk, SimulatedDiskOptions,
 };
 
 use crate::{
     crash::run_seeds,
     filtered_disk::FilteredDisk,
-    harness::{Harness, build_entry, build_write, open_engine, repeat_on_mapped_layout},
+    harness::{Harness, build_entry, build_write},
 };
 
 const REPLICA_COUNT: usize = 3;
@@ -54,9 +54,9 @@ impl Scenario {
         let mut rng = Rng::with_seed(seed);
         let disk_options =
             SimulatedDiskOptions { max_latency: Duration::from_millis(5), ..<_>::default() };
-        let min_bypass_blocks = [16, u64::MAX][rng.usize(..2)];
+        let min_extent_blocks = [16, u64::MAX][rng.usize(..2)];
         let options =
-            EngineOptions { wal_bytes, min_bypass_blocks, ..EngineOptions::for_simulation() };
+            EngineOptions { wal_bytes, min_extent_blocks, ..EngineOptions::for_simulation() };
         Self {
             max_step_count: [4, 30][rng.usize(..2)],
             max_block_count: [2, 12, MAX_WRITE_BLOCKS][rng.usize(..3)],
@@ -179,7 +179,7 @@ fn interrupt_start(disk: &mut SimulatedDisk, options: EngineOptions, crash_index
             Ok(())
         }
     };
-    _ = open_engine(FilteredDisk::new(disk, crash), options);
+    _ = MappedEngine::open(FilteredDisk::new(disk, crash), options);
     last_write.into_iter().for_each(|request| disk.start(0, request));
     disk.lose_power();
 }
@@ -249,10 +249,4 @@ fn start_that_reads_part_of_the_wal_tells_torn_batches_from_damaged_ones() {
         assert_eq!(run_crashes(build_scenario(), false), 0);
         run_crashes(build_scenario(), true);
     });
-}
-
-repeat_on_mapped_layout! {
-    torn_batches_cause_no_doubt_and_never_return,
-    damaged_sector_loses_no_acknowledged_write_silently,
-    power_cut_during_a_start_causes_no_doubt_and_hides_no_damage,
 }

@@ -56,12 +56,13 @@ fn format_status(status: &StatusReport, shows_all: bool) -> String {
         ("UNKNOWN", volumes.unknown),
     ];
     let mut text = format!(
-        "Store    {}, {store_state} (as seen from {})\nHosts    {}\nVolumes  {}\nResyncs  {}\n\n",
+        "Store    {}, {store_state} (as seen from {})\nHosts    {}\nVolumes  {}\nResyncs  {}\n{}\n",
         status.store.kind,
         status.node,
         format_hosts(status),
         format_counts(&volume_counts),
         format_resyncs(status),
+        format_imports(&status.imports),
     );
     if status.problems.is_empty() {
         return text + "Nothing needs attention.";
@@ -168,6 +169,25 @@ fn format_resyncs(status: &StatusReport) -> String {
     }
 }
 
+/// Returns a line, or nothing if there is no import.
+fn format_imports(imports: &[qvol_admin::ImportReport]) -> String {
+    use qvol_core::ImportState::{Blocked, Comparing, Confirming, Copying, Waiting};
+    if imports.is_empty() {
+        return String::new();
+    }
+    let states = [
+        ("copying", Copying),
+        ("comparing", Comparing),
+        ("waiting", Waiting),
+        ("confirming", Confirming),
+        ("BLOCKED", Blocked),
+    ];
+    let counts =
+        states.map(|(label, state)| (label, imports.iter().filter(|it| it.state == state).count()));
+    let remaining_bytes = imports.iter().map(|import| import.remaining_bytes).sum();
+    format!("Imports  {}; {} left\n", format_counts(&counts), format_size(remaining_bytes))
+}
+
 #[cfg(test)]
 mod tests {
     use qvol_admin::{ProblemKind, Severity, StoreReport, VolumeCounts};
@@ -204,6 +224,7 @@ mod tests {
             hosts: Vec::new(),
             volumes: VolumeCounts::default(),
             resyncs: Vec::new(),
+            imports: Vec::new(),
             problems: problems.collect(),
         };
 

@@ -10,7 +10,7 @@ use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
 use ipnet::IpNet;
 use qvol_core::{ResyncLimits, Settings};
-use qvol_storage::{Backend, EngineOptions, FileDiskOptions, Layout, MIN_WAL_BYTES};
+use qvol_storage::{Backend, EngineOptions, FileDiskOptions, MIN_WAL_BYTES};
 use serde::{Deserialize, Serialize};
 
 use super::Size;
@@ -38,8 +38,9 @@ pub struct NodeConfig {
     pub nbd_listen: Option<SocketAddr>,
     /// TCP clients in these networks need no certificate.
     pub nbd_allowed_networks: Vec<IpNet>,
-    /// Of a new data directory.
-    pub storage_layout: Layout,
+    /// A setting of 0.2.0, which is accepted and has no effect.
+    #[serde(skip_serializing)]
+    pub storage_layout: Option<String>,
     pub wal_size: Size,
     pub table_cache_size: Size,
     pub block_cache_size: Size,
@@ -103,7 +104,7 @@ impl Default for NodeConfig {
             status_listen: None,
             nbd_listen: None,
             nbd_allowed_networks: Vec::new(),
-            storage_layout: engine.layout,
+            storage_layout: None,
             wal_size: Size(engine.wal_bytes),
             table_cache_size: Size(engine.table_cache_bytes),
             block_cache_size: Size(engine.block_cache_bytes),
@@ -239,7 +240,6 @@ impl NodeConfig {
 
     pub fn get_engine_options(&self) -> EngineOptions {
         EngineOptions {
-            layout: self.storage_layout,
             wal_bytes: self.wal_size.0,
             table_cache_bytes: self.table_cache_size.0,
             block_cache_bytes: self.block_cache_size.0,

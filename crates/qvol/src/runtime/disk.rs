@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use qvol_core::ClusterId;
 use qvol_node::{DiskOpenError, DiskOpener, FileCheck, FileState};
-use qvol_storage::{AnyEngine, DiskError, FileDisk, MAPPED_DIRECTORY, OpenError, unpin_files};
+use qvol_storage::{DiskError, FileDisk, MAPPED_DIRECTORY, MappedEngine, OpenError, unpin_files};
 use qvol_transport::{credentials::Identity, durable_files};
 use rustix::io::Errno;
 
@@ -35,7 +35,7 @@ impl DataDirectory {
 }
 
 impl DiskOpener for DataDirectory {
-    type Storage = AnyEngine<FileDisk>;
+    type Storage = MappedEngine<FileDisk>;
 
     fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError> {
         let engine =
@@ -62,7 +62,9 @@ impl DiskOpener for DataDirectory {
 /// Whether `error` is the disk's fault, and not that of the config or of the directory's content.
 fn is_device_failure(error: &OpenError) -> bool {
     match error {
-        OpenError::Disk(DiskError::Failed(_)) | OpenError::WriteBackFailed => true,
+        OpenError::Disk(DiskError::Failed(_) | DiskError::NoSpace) | OpenError::WriteBackFailed => {
+            true
+        }
         // A running node would hold the peer port too, so this is a predecessor whose I/O hangs.
         OpenError::Locked(_) => true,
         // A file system remounts itself read-only after an error.
@@ -94,7 +96,7 @@ fn open_storage(
     config: &NodeConfig,
     cluster: ClusterId,
     may_format: bool,
-) -> anyhow::Result<AnyEngine<FileDisk>> {
+) -> anyhow::Result<MappedEngine<FileDisk>> {
     let directory = &config.data_directory;
     let cluster_path = directory.join(CLUSTER_FILE);
     let recorded_cluster = read_cluster_id(directory)?;
@@ -120,7 +122,7 @@ fn open_storage(
         ),
         result => result?,
     };
-    let engine = AnyEngine::open(disk, config.get_engine_options())?;
+    let engine = MappedEngine::open(disk, config.get_engine_options())?;
     if recorded_cluster.is_none()
         && let Err(error) =
             files::write_atomically(&cluster_path, &format!("{cluster}\n"), files::PUBLIC_MODE)

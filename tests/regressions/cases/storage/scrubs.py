@@ -93,5 +93,10 @@ def zeroed_legacy_block(variant):
     else:
         labels = [client.read_label(index % 2) for index in range(20)]
         check_promise(labels == ["data", "zeroes"] * 10, f"the reads gave {labels}")
-    is_repaired = wait_until(lambda: find_content([path], build_block("data", 0)), 20)
+    is_repaired = wait_until(
+        lambda: find_content(
+            [cluster.nodes["node1"].mapped_directory / "data-0"], build_block("data", 0)
+        ),
+        20,
+    )
     check_promise(is_repaired, "node1's block is not repaired within 20 s")

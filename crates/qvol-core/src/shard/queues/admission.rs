@@ -70,6 +70,9 @@ impl<S: Storage> ReplicaSet<S> {
                 }
                 self.needs_admission = true;
             }
+            Work::Import(chunk) => {
+                self.importer.store_chunk(context, &mut self.disk, &mut self.replicas, chunk)
+            }
         }
     }
 }

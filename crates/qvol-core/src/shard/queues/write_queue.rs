@@ -11,6 +11,7 @@ use std::{
 use crate::shard::{
     queues::credit_pool::{CreditPool, POOL_BYTES},
     queues::disk_queue::{DiskQueue, Flow, Ticket},
+    repair::import::ImportChunk,
 };
 use crate::{
     BLOCK_BYTES, BlockContent, BlockRun, Credit, ENTRY_OVERHEAD_BYTES, Endpoint, LogIndex,
@@ -34,6 +35,7 @@ pub(crate) enum Work {
         request: ReplicaRequest,
     },
     Chunk(ReceivedChunk),
+    Import(ImportChunk),
 }
 
 /// A source's answer to a resync's request.
@@ -45,8 +47,6 @@ pub(crate) struct ReceivedChunk {
     pub is_complete: bool,
     pub runs: Vec<BlockRun>,
     pub next_block: u64,
-    /// An unconfirmed block differs from another voter's copy.
-    pub has_conflict: bool,
 }
 
 impl Work {
@@ -74,8 +74,15 @@ impl Work {
                 };
                 runs.iter().filter(is_running).count() == 0
             }
+            Self::Import(chunk) => chunk.stage_data(storage),
         }
     }
+}
+
+fn build_copy_ticket(runs: &[BlockRun], now: Duration) -> Ticket {
+    let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>();
+    let cost = bytes as u64 + REQUEST_COST + BLOCK_BYTES * runs.len() as u64;
+    Ticket::new(Flow::Background, cost, bytes + ENTRY_OVERHEAD_BYTES, now)
 }
 
 /// Work that has had its turn, and waits for its payload or for an earlier one of its flow.
@@ -137,10 +144,15 @@ impl WriteQueue {
     }
 
     pub fn push_chunk(&mut self, chunk: ReceivedChunk, now: Duration) {
-        let bytes = chunk.runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>();
-        let cost = bytes as u64 + REQUEST_COST + BLOCK_BYTES * chunk.runs.len() as u64;
-        let ticket = Ticket::new(Flow::Background, cost, bytes + ENTRY_OVERHEAD_BYTES, now);
-        self.queue.push(ticket, Weight::default(), Work::Chunk(chunk));
+        self.queue.push(build_copy_ticket(&chunk.runs, now), Weight::default(), Work::Chunk(chunk));
+    }
+
+    pub fn push_import(&mut self, chunk: ImportChunk, now: Duration) {
+        self.queue.push(
+            build_copy_ticket(&chunk.runs, now),
+            Weight::default(),
+            Work::Import(chunk),
+        );
     }
 
     /// Returns work whose turn has come and that needs no staging, to be passed to `storage` at once.

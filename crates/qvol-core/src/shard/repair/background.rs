@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::shard::{
-    ReplicaSet, VersionList, context::Context, disk::QueryOwner,
-    queues::write_queue::ReceivedChunk, repair::resync::get_priority, repair::throttle::Direction,
+    ReplicaSet, context::Context, disk::QueryOwner, queues::write_queue::ReceivedChunk,
+    repair::resync::get_priority, repair::throttle::Direction,
 };
 use crate::{
     BlockRun, Endpoint, Message, Query, QueryResult, ReplicaAddress, ReplicaReply, ReplicaRequest,
@@ -95,24 +95,15 @@ impl<S: Storage> ReplicaSet<S> {
                 source: source.replica,
                 target: target.id,
                 is_complete,
-                runs,
+                runs: runs.into_iter().flat_map(BlockRun::into_copies).collect(),
                 next_block,
-                has_conflict: false,
             };
-            target.receive_chunk(context, &mut self.disk, chunk);
+            self.disk.writes.push_chunk(chunk, context.now);
         } else if let Some(resync) = &mut target.resync {
             resync.postpone(context);
         }
         self.throttle.settle_chunk(Direction::Inbound, context.now, reserved_bytes, bytes);
         self.needs_admission = true;
-    }
-
-    /// Takes a voter's answer to the comparison of a chunk.
-    pub fn handle_versions(&mut self, context: &mut Context, token: u64, versions: &VersionList) {
-        let mut replicas = self.replicas.values_mut();
-        if let Some(chunk) = replicas.find_map(|it| it.compare_chunk(context, token, versions)) {
-            self.disk.writes.push_chunk(chunk, context.now);
-        }
     }
 
     /// Starts the scans and chunk requests that the limits allow now.

@@ -10,8 +10,54 @@ use crate::{BLOCK_SIZE, BlockChecksum, BlockContent, BlockRun, LogIndex};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum ContentDigest {
     Checksum(BlockChecksum),
+    /// See [`BlockRun::is_unconfirmed`].
+    Unconfirmed {
+        checksum: BlockChecksum,
+        is_second_hand: bool,
+    },
     Zero,
     Corrupt,
+    Unreadable,
+}
+
+impl ContentDigest {
+    fn new(stored: BlockChecksum, block: &[u8]) -> Self {
+        // Equal legacy checksums do not show equal data.
+        let checksum = if stored.is_legacy() { BlockChecksum::compute(block) } else { stored };
+        match stored.needs_confirmation(block) {
+            true => {
+                Self::Unconfirmed { checksum, is_second_hand: stored == stored.to_second_hand() }
+            }
+            false => Self::Checksum(checksum),
+        }
+    }
+
+    fn get_checksum(self) -> Option<BlockChecksum> {
+        match self {
+            Self::Checksum(checksum) | Self::Unconfirmed { checksum, .. } => Some(checksum),
+            Self::Zero | Self::Corrupt | Self::Unreadable => None,
+        }
+    }
+
+    fn is_corrupt(self) -> bool {
+        matches!(self, Self::Corrupt | Self::Unreadable)
+    }
+}
+
+/// What another replica's copy says about an unconfirmed block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Testimony {
+    /// It has the same data, and a checksum that proves it.
+    Confirmation,
+    /// It has the same data, also unconfirmed, from the write itself.
+    Independent,
+    /// It has the same data, from another unconfirmed copy.
+    SecondHand,
+    Contradiction,
+    /// It has another version, or this one fails its checksum.
+    NoCopy,
+    /// It is silent, or the read failed.
+    Unknown,
 }
 
 type BlockDigest = (LogIndex, ContentDigest);
@@ -31,6 +77,16 @@ pub(crate) struct Differences {
     pub outdated: RangeSet<u64>,
     /// The versions are equal, and the data is not.
     pub conflicting: RangeSet<u64>,
+    /// The same, but one copy is unconfirmed, so the controller can decide.
+    pub unconfirmed: RangeSet<u64>,
+    /// The first list's copy is corrupt, and the other has that version. It has a repair of its own.
+    pub repairable: RangeSet<u64>,
+}
+
+impl Differences {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl VersionList {
@@ -43,14 +99,14 @@ impl VersionList {
                 BlockContent::Data(data) => {
                     let contents = data.checksums.iter().zip(data.bytes.chunks(BLOCK_SIZE));
                     for (block, (&stored, bytes)) in run.get_blocks().zip(contents) {
-                        // Equal legacy checksums do not show equal data.
-                        let checksum =
-                            if stored.is_legacy() { BlockChecksum::compute(bytes) } else { stored };
-                        push_digest(block..block + 1, ContentDigest::Checksum(checksum));
+                        push_digest(block..block + 1, ContentDigest::new(stored, bytes));
                     }
                 }
                 BlockContent::Zero => push_digest(run.get_blocks(), ContentDigest::Zero),
                 BlockContent::Corrupt => push_digest(run.get_blocks(), ContentDigest::Corrupt),
+                BlockContent::Unreadable => {
+                    push_digest(run.get_blocks(), ContentDigest::Unreadable)
+                }
             }
         }
         Self { blocks, complete_index, digests }
@@ -58,6 +114,29 @@ impl VersionList {
 
     pub(crate) fn get_blocks(&self) -> Range<u64> {
         self.blocks.clone()
+    }
+
+    pub(crate) fn get_complete_index(&self) -> LogIndex {
+        self.complete_index
+    }
+
+    /// `own` is one unconfirmed block.
+    pub(crate) fn get_testimony(&self, own: &BlockRun) -> Testimony {
+        let block = own.first_block;
+        let index = self.digests.partition_point(|(blocks, _)| blocks.end <= block);
+        let own_checksum = own.get_data().map(|data| BlockChecksum::compute(&data.bytes));
+        match self.digests.get(index).filter(|(blocks, _)| blocks.contains(&block)) {
+            _ if !self.blocks.contains(&block) => Testimony::Unknown,
+            Some(&(_, (version, digest))) if version == own.version => match digest {
+                ContentDigest::Unreadable => Testimony::Unknown,
+                ContentDigest::Corrupt => Testimony::NoCopy,
+                _ if digest.get_checksum() != own_checksum => Testimony::Contradiction,
+                ContentDigest::Unconfirmed { is_second_hand: true, .. } => Testimony::SecondHand,
+                ContentDigest::Unconfirmed { .. } => Testimony::Independent,
+                ContentDigest::Checksum(_) | ContentDigest::Zero => Testimony::Confirmation,
+            },
+            _ => Testimony::NoCopy,
+        }
     }
 
     pub(crate) fn estimate_bytes(&self) -> usize {
@@ -82,13 +161,24 @@ impl VersionList {
                 [&own_digests, &other_digests]
                     .map(|digests| *digests.get(first_block).unwrap_or(&(0, ContentDigest::Zero)));
             let contents = [own_content, other_content];
-            // A corrupt block has a repair of its own.
-            if contents == [ContentDigest::Zero; 2] || contents.contains(&ContentDigest::Corrupt) {
+            if own_content.is_corrupt()
+                && !other_content.is_corrupt()
+                && other_version >= own_version
+            {
+                differences.repairable.insert(*first_block..*end_block);
+            }
+            if contents == [ContentDigest::Zero; 2] || contents.iter().any(|it| it.is_corrupt()) {
                 continue;
             }
             let older = if own_version < other_version { self } else { other };
-            if own_version == other_version && own_content != other_content {
-                differences.conflicting.insert(*first_block..*end_block);
+            if own_version == other_version
+                && own_content.get_checksum() != other_content.get_checksum()
+            {
+                let is_unconfirmed = |it: &_| matches!(it, ContentDigest::Unconfirmed { .. });
+                match contents.iter().any(is_unconfirmed) {
+                    true => differences.unconfirmed.insert(*first_block..*end_block),
+                    false => differences.conflicting.insert(*first_block..*end_block),
+                }
             } else if own_version != other_version
                 && own_version.max(other_version) <= older.complete_index
             {
@@ -134,6 +224,7 @@ mod tests {
         let expected = Differences {
             outdated: RangeSet::from_iter([1..2, 3..4, 7..8]),
             conflicting: RangeSet::from_iter(Some(5..6)),
+            ..Differences::default()
         };
         assert_eq!(older.find_differences(&newer), expected);
         assert_eq!(newer.find_differences(&older), expected);

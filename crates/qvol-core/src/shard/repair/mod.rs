@@ -1,8 +1,10 @@
-//! Restores missing and damaged blocks: resync, scrub and their pacing.
+//! Restores missing and damaged blocks: resync, scrub, import and their pacing.
 
 pub(super) mod background;
-pub(super) mod chunk_comparison;
 pub(super) mod comparison;
+pub(super) mod confirmation;
+pub(super) mod import;
+pub(super) mod peer_comparison;
 pub(super) mod resync;
 pub(super) mod retention;
 pub(super) mod scrub;

@@ -8,8 +8,6 @@ use crate::shard::{
     disk::{AfterSync, Disk},
     queues::write_queue::ReceivedChunk,
     records::ResyncCursor,
-    repair::chunk_comparison::{ChunkComparison, VoterTimeouts},
-    repair::comparison::VersionList,
     repair::throttle::{Direction, MIN_CHUNK_BYTES, Throttle, get_transfer_time},
 };
 use crate::{
@@ -23,9 +21,6 @@ const RETRY_DELAY: Duration = from_millis(100);
 /// How long a learner waits for its source's corrupt blocks to be repaired. The voter that it
 /// replaces may hold their only intact copy, and once that is replaced, reads stop waiting for it.
 const REPAIR_WAIT: Duration = Duration::from_secs(60);
-/// How often a chunk is fetched again for the repair of unconfirmed blocks that differ between the voters.
-/// A copy of one would count as a second opinion. A timeout would also expire while no peer answers.
-const MAX_CONFLICT_RETRY_COUNT: u8 = 30;
 /// The pause between the passes of a replica that has no space for the data that it lacks.
 const FULL_DISK_DELAY: Duration = Duration::from_secs(3);
 /// Above any volume's count of complete copies.
@@ -40,15 +35,6 @@ struct Chunk {
     is_quorum: bool,
     /// Every source that has answered has scanned at least this far.
     next_block: u64,
-    /// The answers that wait for other voters' checksums, at most one for each source.
-    comparisons: Vec<ChunkComparison>,
-}
-
-impl Chunk {
-    fn get_deadline(&self) -> Duration {
-        let deadlines = self.comparisons.iter().map(ChunkComparison::get_deadline);
-        deadlines.min().unwrap_or(self.started_at + CHUNK_TIMEOUT)
-    }
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -78,9 +64,6 @@ pub(crate) struct ResyncHistory {
     max_chunk_bytes: Option<u32>,
     /// Since when the chunk at the cursor has had corrupt blocks.
     corrupt_since: Option<Duration>,
-    /// The retries of that chunk for unconfirmed blocks that differ between the voters.
-    conflict_retry_count: u8,
-    voter_timeouts: VoterTimeouts,
     /// The passes that have found no space since the disk became full.
     refused_pass_count: u8,
 }
@@ -105,7 +88,7 @@ impl Resync {
     }
 
     pub fn is_running(&self, now: Duration) -> bool {
-        self.chunk.as_ref().is_some_and(|chunk| now < chunk.get_deadline())
+        self.chunk.as_ref().is_some_and(|chunk| now < chunk.started_at + CHUNK_TIMEOUT)
     }
 
     pub fn is_ready(&self, now: Duration) -> bool {
@@ -169,9 +152,6 @@ impl Replica {
             Some(resync) if resync.cursor.commit_index > lease.commit_index && order.is_quorum => {}
             Some(resync) => {
                 let old_sources = resync.get_sources().to_vec();
-                for source in order.sources.iter().filter(|it| !resync.order.sources.contains(it)) {
-                    self.resync_history.voter_timeouts.record_reachable_voter(*source);
-                }
                 resync.order = order;
                 if resync.get_sources() != old_sources {
                     resync.chunk = None;
@@ -182,9 +162,6 @@ impl Replica {
                 let fresh = ResyncCursor { commit_index: lease.commit_index, next_block: 0 };
                 let cursor = self.record.resync_cursor.filter(is_useful).unwrap_or(fresh);
                 if is_useful(&cursor) && cursor.commit_index <= lease.commit_index {
-                    for source in &order.sources {
-                        self.resync_history.voter_timeouts.record_reachable_voter(*source);
-                    }
                     self.resync = Some(Resync {
                         order,
                         cursor,
@@ -213,10 +190,6 @@ impl Replica {
         // The scan ignores the size in this replica's config, which may predate a resize.
         let blocks = resync.cursor.next_block..crate::MAX_VOLUME_BLOCKS;
         let history = &mut self.resync_history;
-        let uncompared = resync.chunk.take_if(|late| !late.comparisons.is_empty());
-        for comparison in uncompared.iter().flat_map(|late| &late.comparisons) {
-            comparison.record_timeouts(&mut history.voter_timeouts);
-        }
         if let Some(late) = &resync.chunk {
             history.max_chunk_bytes = Some((late.max_bytes / 2).max(MIN_CHUNK_BYTES as u32));
         }
@@ -240,7 +213,6 @@ impl Replica {
             unanswered: resync.get_sources().iter().map(|source| source.replica).collect(),
             is_quorum: resync.order.is_quorum,
             next_block: blocks.end,
-            comparisons: Vec::new(),
         });
         // Versions above the cursor's commit index are copied too: such a block may hide a missing
         // version below it, and a delayed read could otherwise be served the one before that.
@@ -262,74 +234,19 @@ impl Replica {
         }
     }
 
-    /// Queues `received` for [`Self::store_chunk`], unless it needs a comparison first.
-    pub fn receive_chunk(
-        &mut self,
-        context: &mut Context,
-        disk: &mut Disk<impl Storage>,
-        received: ReceivedChunk,
-    ) {
-        let target = self.get_address();
-        let (Some(Resync { chunk: Some(chunk), .. }), Some(config)) =
-            (&mut self.resync, &self.record.config)
-        else {
-            return;
-        };
-        if !received.runs.iter().any(BlockRun::is_unconfirmed) {
-            return disk.writes.push_chunk(received, context.now);
-        }
-        let Some(source) = config.get_members().find(|it| it.replica == received.source) else {
-            return;
-        };
-        chunk.comparisons.retain(|it| it.chunk.source != source.replica);
-        let timeouts = &mut self.resync_history.voter_timeouts;
-        let comparison =
-            ChunkComparison::start(context, config, timeouts, (source, target), received);
-        if comparison.is_finished() {
-            disk.writes.push_chunk(comparison.chunk, context.now);
-        } else {
-            chunk.comparisons.push(comparison);
-        }
-    }
-
-    /// Takes `versions` if this replica has requested them. Returns the chunk once it is compared.
-    pub fn compare_chunk(
-        &mut self,
-        context: &mut Context,
-        token: u64,
-        versions: &VersionList,
-    ) -> Option<ReceivedChunk> {
-        self.resync_history.voter_timeouts.record_reply(token, context.now);
-        let chunk = self.resync.as_mut()?.chunk.as_mut()?;
-        let index = chunk.comparisons.iter().position(|it| it.has_request(token))?;
-        let comparison = &mut chunk.comparisons[index];
-        comparison.handle_versions(
-            context,
-            &mut self.resync_history.voter_timeouts,
-            token,
-            versions,
-        );
-        if !comparison.is_finished() {
-            return None;
-        }
-        // The other voters' time counts neither against the source nor towards `CHUNK_TIMEOUT`.
-        chunk.started_at =
-            context.now.min(chunk.started_at + context.get_elapsed(comparison.started_at));
-        Some(chunk.comparisons.remove(index).chunk)
-    }
-
     /// Stores what `source` sent for the chunk in flight.
     pub fn store_chunk(
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        ReceivedChunk { token, source, is_complete, runs, next_block, has_conflict, .. }: ReceivedChunk,
+        ReceivedChunk { token, source, is_complete, runs, next_block, .. }: ReceivedChunk,
     ) {
         if self.resync.as_ref().and_then(|resync| resync.get_requested_bytes(token)).is_none() {
             return;
         }
         self.report_corrupt_blocks(context, &runs, BlockRun::is_corrupt);
         self.record_corrupt_blocks(disk, &runs);
+        self.record_unconfirmed_blocks(disk, &runs);
         let is_learner = self.is_learner();
         let lacks_space = is_learner && self.is_out_of_space(disk);
         // The learners of a recovered volume replace no voter, and its writes and `recover` wait for them.
@@ -344,11 +261,7 @@ impl Replica {
             && runs.iter().any(BlockRun::is_corrupt)
             && is_repair_pending(*history.corrupt_since.get_or_insert(context.now));
         resync.timeout_count += usize::from(needs_repair);
-        let needs_confirmation =
-            has_conflict && history.conflict_retry_count < MAX_CONFLICT_RETRY_COUNT;
-        history.conflict_retry_count += u8::from(needs_confirmation);
         if needs_repair
-            || needs_confirmation
             || lacks_space
             || !(is_complete || chunk.is_quorum)
             || !runs.iter().all(BlockRun::is_well_formed)
@@ -393,7 +306,6 @@ impl Replica {
         resync.advanced_at = Some(context.now);
         // Once a wait has been in vain there is no other, so that the resync ends.
         history.corrupt_since.take_if(|since| is_repair_pending(*since));
-        history.conflict_retry_count = 0;
         history.chunk_count = history.chunk_count.wrapping_add(1);
         let is_at_end = resync.cursor.next_block >= crate::MAX_VOLUME_BLOCKS;
         let is_full = disk.storage.get_space().is_full;

@@ -1,5 +1,5 @@
-//! A replica that has copied a corrupt block says so until the block is repaired. For that long the
-//! volume retains the voter that it replaced, which may hold the only intact copy.
+//! A replica that has copied a corrupt or unconfirmed block says so until the block is repaired. For that
+//! long the volume retains the voter that it replaced, which may hold the only intact copy.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -7,6 +7,7 @@ use crate::shard::{
     acceptor::Replica,
     context::Context,
     disk::{Disk, QueryOwner},
+    repair::confirmation::ConfirmationState,
 };
 use crate::{
     BlockContent, BlockRun, Endpoint, MAX_ENTRY_BLOCKS, Query, ReplicaAddress, ReplicaCondition,
@@ -23,8 +24,9 @@ pub(crate) struct RepairState {
     /// Counts the copies of corrupt blocks, so that a scan from before one clears nothing.
     pub copy_count: u64,
     /// Covers the repairs that the scrub has seen.
-    repaired_position: WalPosition,
+    pub repaired_position: WalPosition,
     backoff: Backoff,
+    pub confirmation: ConfirmationState,
 }
 
 impl Replica {
@@ -50,8 +52,8 @@ impl Replica {
         }
     }
 
-    /// Refuses everything but [`ReplicaRequest::ReadRetained`] and [`ReplicaRequest::ListVersions`],
-    /// and changes nothing. Each block that the replica still has is committed, with its version and
+    /// Refuses everything but [`ReplicaRequest::ReadRetained`], and changes nothing.
+    /// Each block that the replica still has is committed, with its version and
     /// checksum, whatever else it has lost.
     pub fn handle_request_in_doubt(
         &self,
@@ -61,15 +63,6 @@ impl Replica {
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) -> Option<ReplicaReply> {
-        // A resync compares unconfirmed blocks with this copy. A difference only starts a repair,
-        // whose `ReadRetained` checks the history.
-        if let ReplicaRequest::ListVersions { token, blocks } = &request
-            && self.record.condition != ReplicaCondition::Diverged
-            && disk.storage.get_progress(self.id).is_some()
-        {
-            self.start_version_query(context, disk, node, address, *token, blocks.clone());
-            return None;
-        }
         let ReplicaRequest::ReadRetained { token, blocks, config, commit_index } = request else {
             return Some(ReplicaReply::Lost);
         };
@@ -104,6 +97,7 @@ impl Replica {
 
     pub fn has_corrupt_blocks(&self, disk: &Disk<impl Storage>) -> bool {
         !self.record.corrupt_blocks.is_empty()
+            || !self.record.unconfirmed_blocks.is_empty()
             || disk.storage.get_durable_position() < self.repair.repaired_position
     }
 

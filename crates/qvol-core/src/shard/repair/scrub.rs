@@ -9,7 +9,7 @@ use crate::shard::{
     acceptor::Replica,
     context::Context,
     disk::{Disk, QueryOwner},
-    repair::comparison::VersionList,
+    repair::comparison::{Differences, VersionList},
     repair::throttle::ByteBudget,
     replicas::Replicas,
 };
@@ -187,7 +187,7 @@ impl Scrubber {
     }
 }
 
-fn build_query(blocks: Range<u64>, max_bytes: u32) -> Query {
+pub(super) fn build_query(blocks: Range<u64>, max_bytes: u32) -> Query {
     Query::Changes { blocks, excluded_versions: RangeSet::new(), max_bytes, omits_data: false }
 }
 
@@ -198,6 +198,42 @@ impl Replica {
         let own_index = voters.iter().position(|voter| voter.replica == self.id)?;
         let peer = voters[(own_index + offset) % voters.len()];
         (peer.replica != self.id && self.has_controller(context.now)).then_some(peer)
+    }
+
+    /// Records an incident for each kind of loss, and has the controller repair what it can.
+    pub fn report_differences(
+        &self,
+        context: &mut Context,
+        peer: Member,
+        differences: &Differences,
+    ) {
+        let address = self.get_address();
+        for (blocks, finding) in [
+            (
+                &differences.conflicting,
+                "have different data under one version, until it is overwritten",
+            ),
+            (&differences.outdated, "have different versions, of which the newer is restored"),
+        ] {
+            if let Some(blocks) = blocks.first() {
+                let [host, peer_host] =
+                    [context.id, peer.node].map(|node| context.get_host_name(node));
+                let offset = blocks.start * BLOCK_BYTES;
+                let description =
+                    format!("at byte {offset}, the replicas on {host} and {peer_host} {finding}");
+                context.incidents.record(address.volume, IncidentKind::StateLost, description);
+            }
+        }
+        // The controller reads whole pieces, so neighboring blocks share a message.
+        let pieces =
+            differences.outdated.iter().chain(differences.unconfirmed.iter()).map(|blocks| {
+                blocks.start - blocks.start % MAX_ENTRY_BLOCKS
+                    ..blocks.end.next_multiple_of(MAX_ENTRY_BLOCKS)
+            });
+        for blocks in RangeSet::from_iter(pieces) {
+            let reply = ReplicaReply::Outdated { blocks, peer };
+            context.send(address.epoch, Message::FromReplica(address, reply));
+        }
     }
 
     /// Answers [`ReplicaRequest::ListVersions`].
@@ -212,7 +248,7 @@ impl Replica {
     ) {
         if is_valid_range(&blocks) {
             let first_block = blocks.start;
-            let complete_index = if self.is_intact() { disk.get_indexes(self.id).1 } else { 0 };
+            let complete_index = disk.get_indexes(self.id).1;
             let owner =
                 QueryOwner::Comparison { node, address, token, first_block, complete_index };
             // The read queue charges a query its `max_bytes`.
@@ -299,7 +335,8 @@ impl Scrubber {
         job.busy_count = 0;
         let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
         let Some(replica) = replicas.get_mut(&job.replica) else { return };
-        replica.report_corrupt_blocks(context, &runs, |it| it.is_corrupt() || it.is_unconfirmed());
+        replica.report_corrupt_blocks(context, &runs, BlockRun::is_corrupt);
+        replica.record_unconfirmed_blocks(disk, &runs);
         if replica.repair.copy_count == copy_count {
             replica.record_repairs(disk, job.blocks.start..next_block, &runs);
         }
@@ -320,10 +357,7 @@ impl Scrubber {
         let corrupt_count: u64 =
             runs.iter().filter(|run| run.is_corrupt()).map(|run| run.block_count).sum();
         let Some(peer) = peer else {
-            // A verification releases a lost replica, which the repair of unconfirmed blocks reads.
-            let unconfirmed = runs.iter().filter(|run| job.is_verification && run.is_unconfirmed());
-            let defect_count = corrupt_count + unconfirmed.map(|run| run.block_count).sum::<u64>();
-            return self.finish_chunk(context.now, job, next_block, defect_count);
+            return self.finish_chunk(context.now, job, next_block, corrupt_count);
         };
         let (token, blocks) = (context.allocate_token(), job.blocks.start..next_block);
         let versions = VersionList::new(blocks.clone(), complete_index, &runs);
@@ -351,33 +385,8 @@ impl Scrubber {
         let Some(replica) = replicas.get(&job.replica).filter(|replica| replica.is_intact()) else {
             return;
         };
-        let address = replica.get_address();
         let differences = versions.find_differences(peer_versions);
-        for (blocks, finding) in [
-            (
-                &differences.conflicting,
-                "have different data under one version, until it is overwritten",
-            ),
-            (&differences.outdated, "have different versions, of which the newer is restored"),
-        ] {
-            if let Some(blocks) = blocks.first() {
-                let [host, peer_host] =
-                    [context.id, peer.node].map(|node| context.get_host_name(node));
-                let offset = blocks.start * BLOCK_BYTES;
-                let description =
-                    format!("at byte {offset}, the replicas on {host} and {peer_host} {finding}");
-                context.incidents.record(address.volume, IncidentKind::StateLost, description);
-            }
-        }
-        // The controller reads whole pieces, so neighboring blocks share a message.
-        let pieces = differences.outdated.iter().map(|blocks| {
-            blocks.start - blocks.start % MAX_ENTRY_BLOCKS
-                ..blocks.end.next_multiple_of(MAX_ENTRY_BLOCKS)
-        });
-        for blocks in RangeSet::from_iter(pieces) {
-            let reply = ReplicaReply::Outdated { blocks, peer };
-            context.send(address.epoch, Message::FromReplica(address, reply));
-        }
+        replica.report_differences(context, peer, &differences);
         let outdated_count: u64 =
             differences.outdated.iter().map(|blocks| blocks.end - blocks.start).sum();
         let next_block =

@@ -151,6 +151,16 @@ impl Throttle {
         bytes as u32
     }
 
+    /// Charges `bytes` that an import has read from this disk.
+    pub fn charge_local_copy(&mut self, now: Duration, bytes: u64) {
+        // The time that the chunk took counts towards its share.
+        let start = now.saturating_sub(get_transfer_time(bytes, self.rate));
+        let budget = &mut self.budgets[Direction::Inbound as usize];
+        budget.postpone(start);
+        budget.charge(bytes, self.rate);
+        self.settle_chunk(Direction::Inbound, now, 0, bytes);
+    }
+
     /// Refunds the part of a chunk's `reserved_bytes` that it did not use.
     pub fn settle_chunk(
         &mut self,

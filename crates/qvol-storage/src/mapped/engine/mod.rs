@@ -4,13 +4,14 @@ use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_BYTES, BlockData, BlockRun, DiskSpace, Entry, Epoch, LogIndex, Priority, Progress, Query,
-    RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
+    BLOCK_BYTES, BlockData, BlockRun, DiskSpace, Entry, Epoch, ImportProgress, LogIndex, Priority,
+    Progress, Query, RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
 };
 
 use super::{
     check::{SpaceReport, check_space},
     checkpoint::{Checkpointer, ClosedGeneration},
+    extensions::Extensions,
     map::MissingPage,
     placer::{self, Placer},
     purpose::Purpose,
@@ -22,12 +23,14 @@ use crate::{
     buffer::Arena,
     flow::{DeviceState, FreePacing, IoClass, WalCredit, WalUsage},
     generation::OpenGeneration,
+    import::Reclaimer,
     io::{FailureStreak, Io},
     memory::{MemoryBudget, Pools},
     mutation::{Change, ChangeContent, Mutation, ReplicaMutation, split_repairs},
     wal::{Wal, WalWrite},
 };
 
+mod import;
 mod open;
 
 /// Beyond this many unsynced bytes, a small first write goes straight to new space. It then takes
@@ -55,6 +58,7 @@ pub struct MappedEngine<D> {
     placer: Placer,
     queries: Queries,
     checkpointer: Checkpointer,
+    reclaimer: Reclaimer,
     budget: MemoryBudget,
     /// They precede the results of queries.
     damage_events: VecDeque<StorageEvent>,
@@ -77,6 +81,7 @@ impl<D: Disk> MappedEngine<D> {
             placer: Placer::new(options.min_extent_blocks, Arena::for_wal(options.wal_bytes)),
             queries: Queries::new(budget.create_block_cache()),
             checkpointer: Checkpointer::default(),
+            reclaimer: Reclaimer::default(),
             budget,
             damage_events: VecDeque::new(),
         }
@@ -102,7 +107,9 @@ impl<D: Disk> MappedEngine<D> {
 
     /// Whether discarded or deleted blocks still wait to be freed.
     pub fn is_reclaiming(&self) -> bool {
-        !self.store.inventory.garbage.is_empty() || self.checkpointer.is_storing_groups()
+        !self.store.inventory.garbage.is_empty()
+            || self.checkpointer.is_storing_groups()
+            || !self.reclaimer.is_idle()
     }
 
     /// Returns about how many bytes of mutations no checkpoint covers yet.
@@ -278,6 +285,7 @@ impl<D: Disk> MappedEngine<D> {
             state_image,
             unarchived_ids,
             salvaged_numbers,
+            extensions: Extensions::new(&self.store.state),
             reservations,
             end_sequence,
             end_position,
@@ -314,6 +322,7 @@ impl<D: Disk> MappedEngine<D> {
             self.checkpointer.advance(self.now, &mut self.store, &self.wal, depth)
         {
             self.wal.release(point);
+            self.reclaimer.record_checkpoint(closed.generation, &closed.extensions);
             self.checkpointed_weight = closed.end_weight;
             for addresses in closed.reservations.addresses {
                 self.store.unwritten_addresses.remove(addresses);
@@ -398,6 +407,7 @@ impl<D: Disk> MappedEngine<D> {
                 Purpose::Space(io) => {
                     self.store.space.finish_io(io, result, &mut self.store.allocator)
                 }
+                Purpose::Reclaim => self.reclaimer.finish_step(result),
                 Purpose::Timer => {}
             }
             self.start_requests();
@@ -468,7 +478,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
     fn delete_replica(&mut self, replica: ReplicaId) {
         self.open_generation.request_write_back(self.now);
         self.mutate_replica(replica, ReplicaMutation::Delete);
-        self.wal.request_sync();
+        self.reclaimer.record_deletion(self.wal.request_sync());
     }
 
     /// A tree's versions are exact even if parts of it are lost, so `_max_version` is not needed.
@@ -477,6 +487,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
         self.mutate_replica(replica, ReplicaMutation::ClearDamage);
         // A page that was unreadable gets another read, and the changes that skipped it.
         self.store.map.forget_losses();
+        self.store.map.get_cache_mut().remove_replicas(&[replica].into());
         self.checkpointer.require_retry();
     }
 
@@ -606,6 +617,19 @@ impl<D: Disk> Storage for MappedEngine<D> {
         self.mutate_replica(replica, ReplicaMutation::MarkComplete(index));
     }
 
+    fn get_import_progress(&self, replica: ReplicaId) -> Option<ImportProgress> {
+        self.describe_import(replica)
+    }
+
+    fn import_blocks(
+        &mut self,
+        replica: ReplicaId,
+        blocks: Range<u64>,
+        runs: Vec<BlockRun>,
+    ) -> Result<(), StorageError> {
+        self.log_import(replica, blocks, runs)
+    }
+
     fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {
         self.store.state.get_replica(replica).map(|replica| &replica.progress)
     }
@@ -632,7 +656,9 @@ impl<D: Disk> Storage for MappedEngine<D> {
 
     fn accepts_overwrites(&self) -> bool {
         let Store { space, allocator, state, .. } = &self.store;
-        !space.is_exhausted(allocator) && space.has_room_for_tails(state.replicas.len())
+        self.has_room_for_sparse_overwrites()
+            && !space.is_exhausted(allocator)
+            && space.has_room_for_tails(state.replicas.len())
     }
 
     fn accepts_discard(&mut self, replica: ReplicaId, blocks: Range<u64>) -> bool {
@@ -682,6 +708,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
         self.advance_space();
         self.finish_salvages();
         self.advance_checkpoint();
+        self.free_sparse_files();
         self.start_requests();
         self.io.submit();
     }

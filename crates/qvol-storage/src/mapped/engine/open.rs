@@ -6,9 +6,10 @@ use qvol_core::{BLOCK_BYTES, MAX_ENTRY_BLOCKS};
 
 use super::MappedEngine;
 use crate::{
-    Disk, DiskError, EngineOptions, FileId, MAPPED_DIRECTORY_VERSION, OpenError, Request,
+    DIRECTORY_VERSION, Disk, DiskError, EngineOptions, FileId, OpenError, Request,
     blocking::{run_with_retries, write_durably},
     generation::{MAX_START_ATTEMPT_COUNT, RETRY_DELAY},
+    import::Reclaimer,
     mapped::{
         recovery::{Recovered, list_missing_bytes, list_unbacked_bytes, recover},
         run::Address,
@@ -41,7 +42,12 @@ impl<D: Disk> MappedEngine<D> {
         engine.store.state.load_tails(&mut engine.io.disk, engine.placer.get_arena_mut())?;
         engine.reserve_replayed_space(holds);
 
-        engine.io.disk.record_format(MAPPED_DIRECTORY_VERSION)?;
+        // First, because a full file system has no other space for the new files.
+        if file_lengths.contains_key(&FileId::Reserve) {
+            run_with_retries(&mut engine.io.disk, || Request::Remove { file: FileId::Reserve })?;
+        }
+        engine.io.disk.record_format(DIRECTORY_VERSION)?;
+        engine.reclaimer = Reclaimer::new(file_lengths.keys().copied());
         // The damage is stored first, because what follows could remove its evidence.
         let mutations = build_damage_mutations(mem::take(&mut engine.store.defects));
         if let Some(checkpoint) = checkpoint {
@@ -59,7 +65,7 @@ impl<D: Disk> MappedEngine<D> {
                 }
                 if is_space_rebuilt {
                     engine.write_checkpoint_blocking()?;
-                } else if engine.wal.appended_weight > 0 {
+                } else if engine.wal.appended_weight > 0 || engine.reclaimer.has_files() {
                     engine.close_generation();
                 }
             }

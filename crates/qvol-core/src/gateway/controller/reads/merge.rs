@@ -20,12 +20,15 @@ pub(super) fn find_run(runs: &[BlockRun], block: u64) -> Option<&BlockRun> {
 /// The newest version of each block, as one run for each.
 pub(super) struct MergedRuns {
     pub runs: Vec<BlockRun>,
-    /// Whether a block is [unconfirmed](BlockRun::is_unconfirmed), and has no second copy.
+    /// Whether a block is [unconfirmed](BlockRun::is_unconfirmed), and no two replicas have its data
+    /// from the write itself.
     pub lacks_second_copy: bool,
+    /// Whether a replica could not read such a block, so that it may have other data.
+    pub has_read_error: bool,
 }
 
 /// Merges `replies`, each of which covers `blocks`. Among unconfirmed copies a majority decides, and
-/// without one the block is corrupt.
+/// without one the block is corrupt. Second-hand copies count only if there is no other.
 pub(super) fn merge_runs<'a>(
     replies: impl Iterator<Item = &'a [BlockRun]> + Clone,
     blocks: Range<u64>,
@@ -33,11 +36,13 @@ pub(super) fn merge_runs<'a>(
     let list_runs = |block| replies.clone().filter_map(move |runs| find_run(runs, block));
     let mut runs =
         Vec::from_iter(blocks.filter_map(|block| BlockRun::find_newest(list_runs(block), block)));
-    let mut lacks_second_copy = false;
+    let (mut lacks_second_copy, mut has_read_error) = (false, false);
     for run in runs.iter_mut().filter(|run| run.is_unconfirmed()) {
         let copies = list_runs(run.first_block)
             .filter(|copy| copy.version == run.version && !copy.is_corrupt());
-        let copies = Vec::from_iter(copies.map(|copy| copy.slice(run.get_blocks())));
+        let mut copies = Vec::from_iter(copies.map(|copy| copy.slice(run.get_blocks())));
+        let independent_count = copies.iter().filter(|copy| !copy.is_second_hand()).count();
+        copies.retain(|copy| independent_count == 0 || !copy.is_second_hand());
         let has_majority = |copy: &&BlockRun| {
             2 * copies.iter().filter(|other| has_equal_data(copy, other)).count() > copies.len()
         };
@@ -45,9 +50,10 @@ pub(super) fn merge_runs<'a>(
             .iter()
             .find(has_majority)
             .map_or(BlockContent::Corrupt, |copy| copy.content.clone());
-        lacks_second_copy |= copies.len() == 1;
+        lacks_second_copy |= independent_count < 2;
+        has_read_error |= list_runs(run.first_block).any(BlockRun::is_unreadable);
     }
-    MergedRuns { runs, lacks_second_copy }
+    MergedRuns { runs, lacks_second_copy, has_read_error }
 }
 
 pub(super) fn has_equal_data(left: &BlockRun, right: &BlockRun) -> bool {
@@ -110,6 +116,8 @@ mod tests {
         let [whole, torn] = [1, 2].map(|byte| build_copy(byte, checksum.to_unconfirmed()));
         let corrupt = BlockRun { content: BlockContent::Corrupt, ..whole };
         let older = BlockRun { version: 0, content: BlockContent::Zero, ..whole };
+        let [zeroed_copy, torn_copy] =
+            [&zeroed, &torn].map(|it| it.clone().into_copies().remove(0));
         for (mut copies, expected, lacks_second_copy) in [
             (vec![&zeroed, &confirmed], &confirmed, false),
             (vec![&torn, &torn, &confirmed], &confirmed, false),
@@ -117,6 +125,8 @@ mod tests {
             (vec![&torn, &whole, &older], &corrupt, false),
             (vec![&zeroed, &zeroed], &zeroed, false),
             (vec![&zeroed, &older, &corrupt], &zeroed, true),
+            (vec![&zeroed, &zeroed_copy], &zeroed, true),
+            (vec![&torn, &torn_copy, &torn_copy, &whole, &whole], &whole, false),
         ] {
             for _ in 0..copies.len() {
                 copies.rotate_left(1);

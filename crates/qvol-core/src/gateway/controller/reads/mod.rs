@@ -62,9 +62,8 @@ pub(super) struct Reads {
     /// Those that have asked several members, each with its deadline.
     hedged: BTreeMap<u64, (Read, Duration)>,
     hedging: Hedging,
-    /// Repair sources that have timed out or have no copy. Reads of unconfirmed blocks still ask
-    /// them, but do not wait for one until it has answered again.
-    skipped_sources: Vec<Member>,
+    /// Repair sources that have no copy, so that no read of an unconfirmed block waits for them.
+    empty_sources: Vec<Member>,
     /// These wait until a quorum has confirmed their round.
     held: Vec<HeldReply>,
     finished_patches: Vec<FinishedPatch>,
@@ -249,7 +248,7 @@ impl Reads {
         token: u64,
         runs: Vec<BlockRun>,
     ) {
-        self.skipped_sources.retain(|source| *source != member);
+        self.empty_sources.retain(|source| *source != member);
         if let Some(mut read) = self.take_read(token) {
             read.add_retained_reply(member, runs);
             self.advance_read(context, replication, read, None);
@@ -263,10 +262,11 @@ impl Reads {
         replication: &Replication,
         member: Member,
     ) {
-        if self.skipped_sources.contains(&member) {
+        if self.empty_sources.contains(&member) {
             return;
         }
-        self.skipped_sources.push(member);
+        self.empty_sources.retain(|it| Self::is_repair_source(replication.get_group(), *it));
+        self.empty_sources.push(member);
         let waiting = self.hedged.extract_if(.., |_, (read, _)| read.has_asked_retained());
         for (_, (read, _)) in Vec::from_iter(waiting) {
             self.advance_read(context, replication, read, None);
@@ -282,7 +282,7 @@ impl Reads {
         outcome: Option<Outcome>,
     ) {
         let group = replication.get_group();
-        match outcome.or_else(|| read.merge_replies(context, group, &mut self.skipped_sources)) {
+        match outcome.or_else(|| read.merge_replies(context, group, &self.empty_sources)) {
             Some(Outcome::Intact(runs)) => {
                 self.record_readable_blocks(read.get_blocks());
                 self.finish_read(read.purpose, Ok(runs))
@@ -318,7 +318,7 @@ impl Reads {
             Purpose::Patch { number, patch } => {
                 let base = runs.map(|mut runs| match runs.swap_remove(0).content {
                     BlockContent::Data(data) => Some(data),
-                    BlockContent::Zero | BlockContent::Corrupt => None,
+                    BlockContent::Zero | BlockContent::Corrupt | BlockContent::Unreadable => None,
                 });
                 self.finished_patches.push(FinishedPatch { number, patch, base });
             }

@@ -12,8 +12,9 @@ use crate::{
 
 /// How long a read of a corrupt block waits for the retained replicas, whose hosts may never return.
 const RETAINED_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a read of an unconfirmed block waits for a reachable member's copy.
-const SECOND_COPY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a repair of unconfirmed blocks waits for all copies, before it repairs what it can.
+const ALL_COPIES_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long any other read waits for a reachable member's copy, if two others agree.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Hash)]
@@ -157,12 +158,12 @@ impl Read {
     }
 
     /// Returns the outcome if the replies suffice, and then repairs the members that need it.
-    /// Adds the repair sources that time out to `skipped_sources`.
+    /// `empty_sources` are the repair sources that have no copy.
     pub fn merge_replies(
         &mut self,
         context: &mut Context,
         group: &Group,
-        skipped_sources: &mut Vec<Member>,
+        empty_sources: &[Member],
     ) -> Option<Outcome> {
         let has_all_writes = self.replies.iter().any(|reply| reply.is_complete)
             || self.config.has_quorum(|member| self.has_reply(member));
@@ -171,32 +172,38 @@ impl Read {
         if !has_all_writes || lacks_suspect {
             return None;
         }
-        let MergedRuns { runs: mut merged, lacks_second_copy } =
+        let MergedRuns { runs: mut merged, lacks_second_copy, has_read_error } =
             merge_runs(self.replies.iter().map(|reply| &reply.runs[..]), self.get_blocks());
         let has_answered = |it: &Follower| it.is_lost() || self.has_reply(it.get_member());
         let has_all_replies = group.get_followers().iter().all(has_answered);
-        // Equal copies may stem from one resync, so they are no reason not to wait at all.
-        let is_urgent = !lacks_second_copy && !matches!(self.purpose, Purpose::Repair { .. });
-        let timeout = if is_urgent { THIRD_COPY_TIMEOUT } else { SECOND_COPY_TIMEOUT };
-        let has_unconfirmed_block = merged.iter().any(BlockRun::is_unconfirmed);
-        if has_unconfirmed_block
-            && context.get_elapsed(self.started_at) < timeout
-            && group.get_followers().iter().any(|it| !has_answered(it) && it.is_reachable(context))
-        {
-            return None;
-        }
+        let lacks_reachable_member =
+            group.get_followers().iter().any(|it| !has_answered(it) && it.is_reachable(context));
         let newest_corrupt =
             merged.iter().filter(|run| run.is_corrupt()).map(|run| run.version).max();
-        if newest_corrupt.is_some() && (!has_all_replies || self.ask_retained(context, group)) {
-            return None;
-        }
-        if has_unconfirmed_block
-            && self.await_repair_sources(context, group, skipped_sources, timeout)
+        if newest_corrupt.is_some()
+            && (!has_all_replies || self.ask_retained(context, group, RETAINED_TIMEOUT))
         {
             return None;
         }
-        if has_all_replies && list_repair_sources(group).all(|member| self.has_reply(member)) {
-            for run in merged.iter_mut().filter(|run| run.is_unconfirmed()) {
+        if merged.iter().any(BlockRun::is_unconfirmed) {
+            let is_heard = |member| self.has_reply(member) || empty_sources.contains(&member);
+            let config = group.get_config();
+            let is_settled = !has_read_error
+                && config.get_members().filter(|it| config.has_voter(it.replica)).all(is_heard)
+                && (!lacks_second_copy || list_repair_sources(group).all(is_heard));
+            let elapsed = context.get_elapsed(self.started_at);
+            let must_wait = match self.purpose {
+                _ if is_settled => false,
+                Purpose::Repair { .. } => elapsed < ALL_COPIES_TIMEOUT,
+                // The copy that is not heard may be the only intact one, so no timeout ends this.
+                _ if lacks_second_copy => true,
+                _ => lacks_reachable_member && elapsed < THIRD_COPY_TIMEOUT,
+            };
+            if must_wait {
+                self.ask_retained(context, group, Duration::MAX);
+                return None;
+            }
+            for run in merged.iter_mut().filter(|run| is_settled && run.is_unconfirmed()) {
                 *run = run.renew_checksums();
             }
         }
@@ -210,33 +217,15 @@ impl Read {
         })
     }
 
-    /// Asks all repair sources for their copies of unconfirmed blocks. Returns whether the read waits,
-    /// which it does for up to `timeout`, and not for `skipped_sources`.
-    fn await_repair_sources(
-        &mut self,
-        context: &mut Context,
-        group: &Group,
-        skipped_sources: &mut Vec<Member>,
-        timeout: Duration,
-    ) -> bool {
-        self.ask_retained(context, group);
-        skipped_sources.retain(|member| list_repair_sources(group).any(|it| it == *member));
-        let is_pending =
-            |member: &Member| !self.has_reply(*member) && !skipped_sources.contains(member);
-        let pending_sources = Vec::from_iter(list_repair_sources(group).filter(is_pending));
-        if self.retained_asked_at.is_some_and(|at| context.get_elapsed(at) < timeout) {
-            return !pending_sources.is_empty();
-        }
-        skipped_sources.extend(pending_sources);
-        false
-    }
-
-    /// Asks the repair sources that have not answered, until `RETAINED_TIMEOUT`. Returns whether it asked any.
-    fn ask_retained(&mut self, context: &mut Context, group: &Group) -> bool {
+    /// Asks the repair sources that have not read the blocks, for up to `timeout`. Returns whether it
+    /// asked any.
+    fn ask_retained(&mut self, context: &mut Context, group: &Group, timeout: Duration) -> bool {
         let asked_at = *self.retained_asked_at.get_or_insert(context.now);
         let mut is_waiting = false;
         for member in list_repair_sources(group) {
-            if !self.has_reply(member) && context.get_elapsed(asked_at) < RETAINED_TIMEOUT {
+            let mut replies = self.replies.iter().filter(|reply| reply.member == member);
+            let has_read = replies.any(|reply| !reply.runs.iter().any(BlockRun::is_unreadable));
+            if !has_read && context.get_elapsed(asked_at) < timeout {
                 let request = ReplicaRequest::ReadRetained {
                     token: self.token,
                     blocks: self.get_blocks(),
@@ -261,12 +250,15 @@ impl Read {
                 let is_confirmation = stored.version == run.version
                     && stored.is_unconfirmed()
                     && !run.is_unconfirmed();
+                if stored.is_unreadable() && run.is_unconfirmed() {
+                    continue;
+                }
                 if stored.is_corrupt()
                     || (is_claimed && stored.version < run.version)
                     || is_confirmation
                 {
                     has_defect |= !is_confirmation || !has_equal_data(&stored, run);
-                    repairs.push(run.clone());
+                    repairs.extend(run.clone().into_copies());
                 }
             }
             if has_defect {

@@ -7,11 +7,11 @@ use rangemap::RangeSet;
 use serde::Deserialize;
 
 use crate::{
-    Disk, OpenError,
+    Disk, FileId, OpenError,
     buffer::Arena,
     frame::{DecodeError, Frame, VerifiedFrame, is_damaged_within_sector, peek_salt},
+    mapped::replica::Replica,
     mutation::{Mutation, invalidate_block},
-    replica::Replica,
     wal::{self, Ring, WalPoint, file::read_ring, replay::Replay},
 };
 
@@ -97,9 +97,25 @@ pub fn decode_frames(
     Ok(frames)
 }
 
+pub fn replay_wal(
+    disk: &mut impl Disk,
+    ring: Ring,
+    replay: &mut Replay<Replica>,
+) -> Result<(), OpenError> {
+    let (bytes, unreadable_ranges) = read_whole_ring(disk, ring)?;
+    replay_ring(&bytes, &unreadable_ranges, ring, replay)
+        .map_err(|error| error.for_file(FileId::Wal))?;
+    let mut next_ranges = ring.list_batch_ranges(replay.get_head().offset).into_iter();
+    if next_ranges.any(|range| unreadable_ranges.overlaps(&range)) {
+        // Without stamps, nothing shows that the sectors were not part of the last batch.
+        replay.record_final_loss("sectors of the WAL are unreadable");
+    }
+    Ok(())
+}
+
 /// Replays the ring's content `bytes`. A batch is *proven* if a later frame says that it was durable.
 /// Any other may be torn, and may as well be acknowledged.
-pub fn replay_ring(
+fn replay_ring(
     bytes: &[u8],
     unreadable_ranges: &RangeSet<u64>,
     ring: Ring,

@@ -1,4 +1,4 @@
-"""A resync waits for the repair of each damaged block of 0.1.0, also after one wait has expired."""
+"""Damaged blocks of 0.1.0 that a resync has copied are repaired, although its controller hangs."""
 
 import os
 import signal
@@ -12,25 +12,15 @@ from harness.verdicts import (
     log_message,
     register_case,
     require_condition,
+    wait_until,
 )
-
-
-def wait_for_next_repair(cluster):
-    """Returns before the resync requests the repaired chunk again."""
-    repair_count = len(cluster.search_logs("repairing"))
-    require_condition(
-        lambda: len(cluster.search_logs("repairing")) > repair_count,
-        30,
-        "a repair",
-        interval=0.005,
-    )
 
 
 @register_case("paused", "unpaused")
 def controller_hangs_during_copy(variant):
     """node1 and node2 have zeroed different blocks. node3 copies them, and its reports reach a hung controller.
 
-    Before that, its peers pause during a wait for a repair, except in the control `unpaused`.
+    Before that, its peers pause during the copy, except in the control `unpaused`.
     """
     rates = {f"node3.resync_{bound}_rate": "8MiB" for bound in ("min", "max")}
     cluster = DevCluster(4, rates, program="QVOL_OLD")
@@ -61,19 +51,22 @@ def controller_hangs_during_copy(variant):
 
     require_condition(write_and_check_controller, 30, "a controller on node4")
     cluster.start_nodes("node3")
-    wait_for_next_repair(cluster)
+    time.sleep(0.3)
     if variant == "paused":
         cluster.signal_nodes(signal.SIGSTOP, "node1", "node2", "node4")
         time.sleep(3.2)
         cluster.signal_nodes(signal.SIGCONT, "node1", "node2", "node4")
-    wait_for_next_repair(cluster)
-    assert "repairing" in read_log("node4"), "node4 is not the controller"
-    assert "resync finished" not in read_log("node3"), "the resync ended too early"
     cluster.signal_nodes(signal.SIGSTOP, "node4")
     require_condition(
         lambda: "resync finished" in read_log("node3"), 90, "the resync of node3"
     )
-    time.sleep(1)
+    with cluster.connect_client("node3") as client:
+        labels = {client.read_label(index) for index in indexes[:4]}
+    check_promise(labels == {"data"}, f"right after the resync, reads gave {labels}")
+    check_promise(
+        wait_until(lambda: not cluster.query_json("status", "node3")["imports"], 60),
+        "some blocks are not imported or not confirmed",
+    )
     log_message(cluster.search_logs("resync|repairing"))
     for name, other in [("node1", "node2"), ("node2", "node1")]:
         cluster.kill_nodes(other)

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use qvol_core::{BLOCK_SIZE, Epoch, LogIndex, ReplicaId};
 
+use super::format_1;
 use crate::{
     Disk, FileId, OpenError,
     buffer::Arena,
-    format_1,
     mutation::{Mutation, ReplicaMutation, invalidate_block},
     wal::{Ring, WalPoint, scan::RingScan},
 };

@@ -1,0 +1,308 @@
+//! Gives [unconfirmed](BlockRun::is_unconfirmed) blocks a new checksum once the other copies agree.
+//!
+//! Only checksums cross the network. Anything but agreement is left to the controller, which reads all
+//! copies. Until then the replica reports a need for repair, so that no other copy is deleted.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use rangemap::RangeSet;
+
+use crate::{
+    BLOCK_BYTES, BlockRun, MAX_VOLUME_BLOCKS, Message, QueryResult, ReplicaId, ReplicaReply,
+    Storage, StorageError,
+    block::limit_range_count,
+    flow::Backoff,
+    shard::{
+        VersionList,
+        acceptor::Replica,
+        context::Context,
+        disk::{Disk, QueryOwner},
+        repair::{
+            comparison::Testimony, peer_comparison::PeerComparison, scrub::build_query,
+            throttle::ByteBudget,
+        },
+        replicas::Replicas,
+    },
+};
+
+const CHUNK_BYTES: u32 = 1 << 20;
+/// Keeps the replica's record within its size limit. Beyond this, the closest ranges merge.
+const MAX_RANGE_COUNT: usize = 64;
+const MAX_PASS_INTERVAL: Duration = Duration::from_secs(2);
+/// The controller reads three copies, and writes them back.
+const CONTROLLER_COST_FACTOR: u64 = 6;
+
+/// Each block is checked once when it is found. Passes then repeat what is left in the record.
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct ConfirmationState {
+    unchecked_blocks: RangeSet<u64>,
+    /// Those that were found since the running check began to read, which it must not clear.
+    added_blocks: RangeSet<u64>,
+    /// Where the running pass continues.
+    pass_block: Option<u64>,
+    backoff: Backoff,
+    /// The voters that have timed out since the last pass began. No check waits for them.
+    silent_voters: BTreeSet<ReplicaId>,
+}
+
+impl ConfirmationState {
+    fn find_next_block(&mut self, now: Duration, unconfirmed: &RangeSet<u64>) -> Option<u64> {
+        let find_from = |start: u64| {
+            let blocks = unconfirmed.overlapping(start..u64::MAX).next()?;
+            Some(blocks.start.max(start))
+        };
+        let first_block = find_from(0)?;
+        self.pass_block = self.pass_block.and_then(find_from);
+        if self.pass_block.is_none() && self.backoff.try_attempt(now, MAX_PASS_INTERVAL) {
+            self.silent_voters.clear();
+            self.pass_block = Some(first_block);
+        }
+        self.pass_block.or_else(|| Some(self.unchecked_blocks.first()?.start))
+    }
+}
+
+impl Replica {
+    /// Must be called before `runs` are stored, if they are new here.
+    pub fn record_unconfirmed_blocks(&mut self, disk: &mut Disk<impl Storage>, runs: &[BlockRun]) {
+        let unconfirmed = runs.iter().filter(|run| run.is_unconfirmed()).map(BlockRun::get_blocks);
+        let Some(blocks) = unconfirmed.reduce(|first, last| first.start..last.end) else { return };
+        let state = &mut self.repair.confirmation;
+        let mut recorded = self.record.unconfirmed_blocks.clone();
+        for set in [&mut state.unchecked_blocks, &mut state.added_blocks, &mut recorded] {
+            set.insert(blocks.start..blocks.end.max(blocks.start + 1));
+            limit_range_count(set, MAX_RANGE_COUNT);
+        }
+        self.save_unconfirmed_blocks(disk, recorded);
+    }
+
+    /// Follows a check that found no unconfirmed block in `blocks`, or has confirmed all.
+    fn clear_unconfirmed_blocks(&mut self, disk: &mut Disk<impl Storage>, blocks: Range<u64>) {
+        let mut recorded = self.record.unconfirmed_blocks.clone();
+        self.repair.confirmation.added_blocks.gaps(&blocks).for_each(|gap| recorded.remove(gap));
+        limit_range_count(&mut recorded, MAX_RANGE_COUNT);
+        self.save_unconfirmed_blocks(disk, recorded);
+        self.repair.repaired_position = disk.storage.request_sync();
+    }
+
+    fn save_unconfirmed_blocks(&mut self, disk: &mut Disk<impl Storage>, blocks: RangeSet<u64>) {
+        if blocks != self.record.unconfirmed_blocks {
+            self.record.unconfirmed_blocks = blocks;
+            self.save(disk);
+        }
+    }
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Check {
+    replica: ReplicaId,
+    blocks: Range<u64>,
+    /// Once they are read: the unconfirmed blocks, as one run each, and the requests for them.
+    comparison: Option<(Vec<BlockRun>, PeerComparison)>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Confirmer {
+    running: Option<Check>,
+    /// The replicas take turns, from the one after this.
+    last_replica: ReplicaId,
+    /// Cleared until the next tick once no replica has work.
+    pub may_have_work: bool,
+    budget: ByteBudget,
+}
+
+#[derive(Debug, PartialEq)]
+enum Decision {
+    Confirmed,
+    /// A voter is silent, or could not read the block.
+    Undecided,
+    NeedsController,
+}
+
+/// Decides on one block, given what each other voter has said about it.
+fn decide_block(own: &BlockRun, testimonies: &[Testimony], has_retained: bool) -> Decision {
+    let has = |testimony| testimonies.contains(&testimony);
+    let independent_count = usize::from(!own.is_second_hand())
+        + testimonies.iter().filter(|it| **it == Testimony::Independent).count();
+    if has(Testimony::Contradiction) {
+        Decision::NeedsController
+    } else if has(Testimony::Confirmation) {
+        Decision::Confirmed
+    } else if has(Testimony::Unknown) {
+        Decision::Undecided
+    } else if has(Testimony::NoCopy) || (has_retained && independent_count < 2) {
+        // Only the controller reads tails, and replicas that have no vote.
+        Decision::NeedsController
+    } else {
+        Decision::Confirmed
+    }
+}
+
+impl Confirmer {
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (self.may_have_work && self.running.is_none()).then(|| self.budget.get_available_time())
+    }
+
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+    ) {
+        let now = context.now;
+        let is_compared =
+            |it: &mut Check| it.comparison.as_ref().is_some_and(|it| it.1.is_finished(now));
+        if let Some(check) = self.running.take_if(is_compared) {
+            self.finish_check(context, disk, replicas, check);
+        }
+        if self.get_deadline().is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        let mut candidates = Vec::from_iter(replicas.values_mut().filter(|replica| {
+            !replica.record.unconfirmed_blocks.is_empty() && replica.has_controller(now)
+        }));
+        candidates.sort_by_key(|replica| replica.id <= self.last_replica);
+        let next = candidates.into_iter().find_map(|replica| {
+            let unconfirmed = &replica.record.unconfirmed_blocks;
+            let first_block = replica.repair.confirmation.find_next_block(now, unconfirmed)?;
+            Some((first_block..MAX_VOLUME_BLOCKS, replica))
+        });
+        self.may_have_work = false;
+        let Some((blocks, replica)) = next else { return };
+        let query = build_query(blocks.clone(), CHUNK_BYTES);
+        if disk.start_query(context, replica.id, replica.get_weight(), query, QueryOwner::Confirmer)
+        {
+            replica.repair.confirmation.added_blocks.clear();
+            self.budget.postpone(now);
+            (self.last_replica, self.may_have_work) = (replica.id, true);
+            self.running = Some(Check { replica: replica.id, blocks, comparison: None });
+        }
+    }
+
+    pub fn finish_query(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+        result: Result<QueryResult, StorageError>,
+    ) {
+        let Some(mut check) = self.running.take() else { return };
+        let (Some(replica), Ok(QueryResult::Changes { runs, next_block })) =
+            (replicas.get_mut(&check.replica), result)
+        else {
+            self.may_have_work = false;
+            return;
+        };
+        // The scrubber has these repaired. One that was unreadable may be unconfirmed too.
+        replica.record_repairs(disk, 0..0, &runs);
+        self.charge_bytes(
+            context,
+            disk,
+            runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64,
+        );
+        let blocks = runs.iter().filter(|run| run.is_unconfirmed()).flat_map(BlockRun::list_blocks);
+        let blocks = Vec::from_iter(blocks.filter(BlockRun::is_unconfirmed));
+        let silent_voters = &replica.repair.confirmation.silent_voters;
+        let peers = replica.list_peer_voters().filter(|it| !silent_voters.contains(&it.replica));
+        let span =
+            blocks.iter().map(BlockRun::get_blocks).reduce(|first, last| first.start..last.end);
+        let peers = Vec::from_iter(peers.filter(|_| span.is_some()));
+        let comparison = PeerComparison::start(context, replica, peers, span.unwrap_or_default());
+        (check.blocks.end, check.comparison) = (next_block, Some((blocks, comparison)));
+        self.running = Some(check);
+    }
+
+    pub fn handle_versions(&mut self, token: u64, versions: &VersionList) {
+        if let Some(Check { comparison: Some((_, comparison)), .. }) = &mut self.running {
+            comparison.handle_versions(token, versions);
+        }
+    }
+
+    fn charge_bytes(&mut self, context: &Context, disk: &Disk<impl Storage>, bytes: u64) {
+        self.budget
+            .charge(bytes.max(BLOCK_BYTES), disk.get_resync_limits(context).max_rate.as_u64());
+    }
+
+    fn finish_check(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+        Check { replica, mut blocks, comparison }: Check,
+    ) {
+        let replica = replicas.get_mut(&replica).filter(|replica| replica.is_intact());
+        let (Some(replica), Some((mut own_blocks, comparison))) = (replica, comparison) else {
+            return;
+        };
+        let last_end = own_blocks.last().map_or(0, |run| run.get_blocks().end);
+        let answered_ends = comparison.answers.iter().map(|(_, it)| it.get_blocks().end);
+        if let Some(end) = answered_ends.filter(|end| *end < last_end).min() {
+            blocks.end = end.max(blocks.start + 1);
+            own_blocks.retain(|run| run.first_block < blocks.end);
+        }
+        let voters = Vec::from_iter(replica.list_peer_voters());
+        let has_retained = replica.record.config.as_ref().is_some_and(|it| !it.retained.is_empty());
+        let (mut confirmed, mut disputed, mut is_clear) = (Vec::new(), None::<Range<u64>>, true);
+        for own in own_blocks {
+            let testimonies = Vec::from_iter(voters.iter().map(|voter| {
+                let answer = comparison.answers.iter().find(|(peer, _)| peer == voter);
+                answer.map_or(Testimony::Unknown, |(_, versions)| versions.get_testimony(&own))
+            }));
+            match decide_block(&own, &testimonies, has_retained) {
+                Decision::Confirmed => confirmed.push(own.renew_checksums()),
+                Decision::Undecided => is_clear = false,
+                Decision::NeedsController => {
+                    disputed.get_or_insert(own.get_blocks()).end = own.get_blocks().end;
+                }
+            }
+        }
+        is_clear &=
+            confirmed.is_empty() || disk.storage.repair_blocks(replica.id, confirmed).is_ok();
+        if let Some(disputed) = disputed {
+            let bytes = ((disputed.end - disputed.start) * BLOCK_BYTES).min(CHUNK_BYTES.into());
+            self.charge_bytes(context, disk, bytes * CONTROLLER_COST_FACTOR);
+            let address = replica.get_address();
+            context.send(
+                address.epoch,
+                Message::FromReplica(address, ReplicaReply::Corrupt(disputed)),
+            );
+        } else if is_clear {
+            replica.clear_unconfirmed_blocks(disk, blocks.clone());
+        }
+        let state = &mut replica.repair.confirmation;
+        state.added_blocks.gaps(&blocks).for_each(|gap| state.unchecked_blocks.remove(gap));
+        state.silent_voters.extend(comparison.pending.values().map(|voter| voter.replica));
+        // Without a voter, the rest of a pass could confirm little.
+        state.pass_block =
+            state.pass_block.and(state.silent_voters.is_empty().then_some(blocks.end));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BLOCK_SIZE, BlockChecksum, BlockContent, BlockData};
+
+    #[test]
+    fn block_is_confirmed_only_by_a_confirmed_copy_or_by_all_voters() {
+        use Decision::*;
+        use Testimony::*;
+        let checksums = vec![BlockChecksum::compute_legacy(&[0; BLOCK_SIZE])].into();
+        let content =
+            BlockContent::Data(BlockData { bytes: vec![0; BLOCK_SIZE].into(), checksums });
+        let original = BlockRun { first_block: 0, block_count: 1, version: 1, content };
+        let copy = original.clone().into_copies().remove(0);
+        for (own, testimonies, has_retained, expected) in [
+            (&original, [Independent, Independent], false, Confirmed),
+            (&original, [Independent, Unknown], false, Undecided),
+            (&original, [Confirmation, Unknown], true, Confirmed),
+            (&original, [Contradiction, Unknown], false, NeedsController),
+            (&original, [Independent, NoCopy], false, NeedsController),
+            (&original, [Independent, SecondHand], true, Confirmed),
+            (&original, [SecondHand, SecondHand], true, NeedsController),
+            (&copy, [Independent, SecondHand], true, NeedsController),
+            (&copy, [Independent, SecondHand], false, Confirmed),
+        ] {
+            assert_eq!(decide_block(own, &testimonies, has_retained), expected, "{testimonies:?}");
+        }
+    }
+}

@@ -1,0 +1,370 @@
+//! Copies the blocks that are still in an earlier release's files, one replica of the disk at a time.
+//!
+//! A volume's replicas take turns, in the order of their ids, and each is compared with another before
+//! the next one starts. So a defect of the import cannot destroy all copies. See `docs/import.md`.
+
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+
+use bytes::Bytes;
+
+use crate::{
+    BLOCK_BYTES, BlockContent, BlockData, BlockRun, DiskSpace, IMPORT_CHUNK_BYTES, ImportState,
+    ImportStatus, LogIndex, MAX_ENTRY_BLOCKS, MAX_VOLUME_BLOCKS, Member, QueryResult,
+    ReplicaAddress, ReplicaId, ReplicaRequest, Storage, StorageError,
+    shard::{
+        VersionList,
+        acceptor::Replica,
+        context::Context,
+        disk::{Disk, QueryOwner},
+        repair::{
+            peer_comparison::PeerComparison,
+            scrub::build_query,
+            throttle::{Direction, Throttle},
+        },
+        replicas::Replicas,
+    },
+};
+
+/// The time that a repair, or a silent peer, gets before a chunk is read again.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// With less than this fraction of the disk free, no replica waits for its turn.
+const SHORT_SPACE_DIVISOR: u64 = 20;
+
+/// One replica's part. The storage has its cursor, and its record says whether a comparison is due.
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct ReplicaImport {
+    /// The members that have said that they no longer hold the turn.
+    finished_peers: BTreeSet<ReplicaId>,
+    retry_at: Duration,
+    /// The last chunk made no progress, for a reason that the next attempt may find again.
+    is_blocked: bool,
+    compared_block: u64,
+    /// A peer that is not complete through this index may lack any block, so it proves nothing.
+    required_index: Option<LogIndex>,
+    /// Each failed comparison moves on to the next peer.
+    failure_count: usize,
+}
+
+/// Blocks on their way to the storage.
+#[derive(Clone, Debug, Hash)]
+pub struct ImportChunk {
+    pub replica: ReplicaId,
+    pub blocks: Range<u64>,
+    pub runs: Vec<BlockRun>,
+    /// The data of adjacent runs with its first block. The runs hold slices of it, so they are stored
+    /// contiguously whatever their versions.
+    payloads: Vec<(u64, BlockData)>,
+}
+
+impl ImportChunk {
+    /// `runs` are the [`crate::Query::Changes`] of `blocks`.
+    pub fn new(replica: ReplicaId, blocks: Range<u64>, runs: Vec<BlockRun>) -> Self {
+        let split_run = |run: BlockRun| {
+            let Range { start, end } = run.get_blocks();
+            let boundary = (start + 1).next_multiple_of(MAX_ENTRY_BLOCKS);
+            match run.get_data().is_some() && boundary < end {
+                true => vec![run.slice(start..boundary), run.slice(boundary..end)],
+                false => vec![run],
+            }
+        };
+        let runs = runs.into_iter().flat_map(BlockRun::renew_confirmed_checksums);
+        let (mut runs, mut payloads) = (Vec::from_iter(runs.flat_map(split_run)), Vec::new());
+        let is_joined = |left: &BlockRun, right: &BlockRun| {
+            left.get_data().and(right.get_data()).is_some()
+                && left.get_blocks().end == right.first_block
+                && !right.first_block.is_multiple_of(MAX_ENTRY_BLOCKS)
+        };
+        for group in runs.chunk_by_mut(is_joined).filter(|group| group[0].get_data().is_some()) {
+            let parts = || group.iter().filter_map(BlockRun::get_data);
+            let mut bytes = Bytes::from(Vec::from_iter(parts().map(|it| &it.bytes[..])).concat());
+            let checksums = parts().flat_map(|data| data.checksums.iter().copied()).collect();
+            payloads.push((group[0].first_block, BlockData { bytes: bytes.clone(), checksums }));
+            for run in group {
+                if let BlockContent::Data(data) = &mut run.content {
+                    data.bytes = bytes.split_to(data.bytes.len());
+                }
+            }
+        }
+        Self { replica, blocks, runs, payloads }
+    }
+
+    /// Returns whether [`Storage::stage_data`] has finished for all payloads.
+    pub fn stage_data(&self, storage: &mut impl Storage) -> bool {
+        let results = self.payloads.iter().map(|it| storage.stage_data(self.replica, it.0, &it.1));
+        results.filter(|is_ready| !is_ready).count() == 0
+    }
+}
+
+/// Each overwrite of a block that is not imported takes new space, which only its import frees.
+fn is_space_short(space: DiskSpace) -> bool {
+    space.free_bytes < (space.capacity_bytes / SHORT_SPACE_DIVISOR).max(2 * space.reserve_bytes)
+}
+
+impl Replica {
+    pub fn get_import_status(&self, disk: &Disk<impl Storage>) -> Option<ImportStatus> {
+        let progress = disk.storage.get_import_progress(self.id);
+        let state = match &progress {
+            None if !self.record.needs_import_comparison => {
+                (!self.record.unconfirmed_blocks.is_empty()).then_some(ImportState::Confirming)?
+            }
+            _ if self.import.is_blocked => ImportState::Blocked,
+            None => ImportState::Comparing,
+            Some(progress) if progress.blocks.start > 0 => ImportState::Copying,
+            Some(_) => ImportState::Waiting,
+        };
+        Some(ImportStatus { state, remaining_bytes: progress.map_or(0, |it| it.remaining_bytes) })
+    }
+
+    /// Whether the volume's later replicas wait for this one. One that cannot read a block lets them pass.
+    pub fn holds_import_turn(&self, disk: &Disk<impl Storage>) -> bool {
+        self.is_intact()
+            && match disk.storage.get_import_progress(self.id) {
+                Some(_) => !self.import.is_blocked,
+                None => self.record.needs_import_comparison,
+            }
+    }
+
+    fn list_import_predecessors(&self) -> impl Iterator<Item = Member> {
+        let members = self.record.config.iter().flat_map(|config| config.get_members());
+        members
+            .filter(|it| it.replica < self.id && !self.import.finished_peers.contains(&it.replica))
+    }
+
+    /// Returns the blocks to read next, and a rank by which the lowest goes first.
+    fn plan_import(&self, now: Duration, disk: &Disk<impl Storage>) -> Option<(u8, Range<u64>)> {
+        if !self.is_intact() || now < self.import.retry_at {
+            return None;
+        }
+        let Some(progress) = disk.storage.get_import_progress(self.id) else {
+            let is_due = self.record.needs_import_comparison && self.has_controller(now);
+            return is_due.then_some((1, self.import.compared_block..MAX_VOLUME_BLOCKS));
+        };
+        let rank = if is_space_short(disk.storage.get_space()) {
+            0
+        } else if progress.blocks.start > 0 {
+            2
+        } else {
+            (self.has_controller(now) && self.list_import_predecessors().next().is_none())
+                .then_some(3)?
+        };
+        progress.has_room.then_some((rank, progress.blocks))
+    }
+
+    fn postpone_import(&mut self, context: &Context, is_blocked: bool) {
+        (self.import.retry_at, self.import.is_blocked) = (context.now + RETRY_DELAY, is_blocked);
+    }
+
+    fn set_import_comparison(&mut self, disk: &mut Disk<impl Storage>, is_needed: bool) {
+        if std::mem::replace(&mut self.record.needs_import_comparison, is_needed) != is_needed {
+            self.save(disk);
+        }
+    }
+
+    fn finish_import(&mut self, disk: &mut Disk<impl Storage>) {
+        self.set_import_comparison(disk, false);
+        disk.storage.request_sync();
+        let volume = self.record.config.as_ref().map(|config| config.name.as_str());
+        tracing::info!(volume, "import finished");
+    }
+}
+
+#[derive(Clone, Debug, Hash)]
+enum Step {
+    ReadingSource {
+        first_block: u64,
+    },
+    Writing,
+    /// `complete_index` is that of the start of the query.
+    ReadingCopy {
+        first_block: u64,
+        complete_index: LogIndex,
+    },
+    Comparing(VersionList, PeerComparison),
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Importer {
+    running: Option<(ReplicaId, Step)>,
+    /// Cleared until the next tick once no replica has work.
+    may_have_work: bool,
+    /// No replica has anything left to import, which is final.
+    is_finished: bool,
+}
+
+impl Importer {
+    pub fn tick(&mut self) {
+        self.may_have_work = !self.is_finished;
+    }
+
+    pub fn get_deadline(&self, throttle: &Throttle) -> Option<Duration> {
+        (self.may_have_work && self.running.is_none())
+            .then(|| throttle.get_available_time(Direction::Inbound))
+    }
+
+    /// Asks the replicas that come first whether they are done.
+    pub fn request_turns(
+        &mut self,
+        context: &mut Context,
+        disk: &Disk<impl Storage>,
+        replicas: &Replicas,
+    ) {
+        let list_statuses =
+            || replicas.values().filter_map(|it| Some((it, it.get_import_status(disk)?)));
+        self.is_finished = self.is_finished || list_statuses().next().is_none();
+        if self.is_finished {
+            return;
+        }
+        for (replica, _) in list_statuses().filter(|(_, it)| it.state == ImportState::Waiting) {
+            let ReplicaAddress { volume, epoch, .. } = replica.get_address();
+            for peer in replica.list_import_predecessors() {
+                context.send_to_replica(volume, epoch, peer, ReplicaRequest::AskImportTurn);
+            }
+        }
+    }
+
+    /// Takes a [`crate::ReplicaReply::ImportTurnPassed`] from `peer`.
+    pub fn handle_passed_turn(&mut self, replicas: &mut Replicas, peer: ReplicaAddress) {
+        for replica in replicas.values_mut().filter(|it| it.record.volume == peer.volume) {
+            if replica.list_import_predecessors().any(|it| it.replica == peer.replica) {
+                replica.import.finished_peers.insert(peer.replica);
+            }
+        }
+        self.tick();
+    }
+
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+        throttle: &Throttle,
+    ) {
+        let now = context.now;
+        let is_compared = |(_, step): &mut (_, Step)| matches!(step, Step::Comparing(_, it) if it.is_finished(now));
+        if let Some((id, Step::Comparing(versions, comparison))) = self.running.take_if(is_compared)
+            && let Some(replica) = replicas.get_mut(&id)
+        {
+            finish_comparison(context, disk, replica, &versions, &comparison);
+        }
+        if self.get_deadline(throttle).is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        self.may_have_work = false;
+        // A resync restores redundancy, and shares the rate.
+        let is_resyncing =
+            |it: &Replica| it.resync.as_ref().is_some_and(|it| it.get_status(now).is_running);
+        if replicas.values().any(is_resyncing) && !is_space_short(disk.storage.get_space()) {
+            return;
+        }
+        let plans = replicas.values().filter_map(|it| Some((it.plan_import(now, disk)?, it)));
+        let Some(((_, blocks), replica)) = plans.min_by_key(|((rank, _), _)| *rank) else { return };
+        let (id, first_block) = (replica.id, blocks.start);
+        let step = match disk.storage.get_import_progress(id) {
+            Some(_) => Step::ReadingSource { first_block },
+            None => Step::ReadingCopy { first_block, complete_index: disk.get_indexes(id).1 },
+        };
+        let query = build_query(blocks, IMPORT_CHUNK_BYTES);
+        if disk.start_query(context, id, replica.get_weight(), query, QueryOwner::Importer) {
+            (self.running, self.may_have_work) = (Some((id, step)), true);
+        }
+    }
+
+    pub fn finish_query(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+        throttle: &mut Throttle,
+        result: Result<QueryResult, StorageError>,
+    ) {
+        let Some((id, step)) = self.running.take() else { return };
+        let Some(replica) = replicas.get_mut(&id) else { return };
+        let Ok(QueryResult::Changes { mut runs, mut next_block }) = result else {
+            return replica.postpone_import(context, false);
+        };
+        let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
+        throttle.charge_local_copy(context.now, bytes.max(BLOCK_BYTES));
+        replica.report_corrupt_blocks(context, &runs, BlockRun::is_corrupt);
+        replica.record_repairs(disk, 0..0, &runs);
+        match step {
+            Step::ReadingSource { first_block } => {
+                // Its data may be intact, and may be the last copy. A repair or an overwrite replaces it.
+                if let Some(index) = runs.iter().position(BlockRun::is_unreadable) {
+                    next_block = runs[index].first_block;
+                    runs.truncate(index);
+                }
+                if next_block == first_block {
+                    return replica.postpone_import(context, true);
+                }
+                replica.record_unconfirmed_blocks(disk, &runs);
+                replica.set_import_comparison(disk, true);
+                disk.writes
+                    .push_import(ImportChunk::new(id, first_block..next_block, runs), context.now);
+                self.running = Some((id, Step::Writing));
+            }
+            Step::ReadingCopy { first_block, complete_index } => {
+                let peers = Vec::from_iter(replica.list_peer_voters());
+                let Some(index) = replica.import.failure_count.checked_rem(peers.len()) else {
+                    return replica.finish_import(disk);
+                };
+                replica.import.required_index.get_or_insert(complete_index);
+                let blocks = first_block..next_block;
+                let versions = VersionList::new(blocks.clone(), complete_index, &runs);
+                let comparison = PeerComparison::start(context, replica, [peers[index]], blocks);
+                self.running = Some((id, Step::Comparing(versions, comparison)));
+            }
+            Step::Writing | Step::Comparing(..) => {}
+        }
+    }
+
+    /// Stores `chunk`, whose turn at the disk has come.
+    pub fn store_chunk(
+        &mut self,
+        context: &Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+        ImportChunk { replica: id, blocks, runs, .. }: ImportChunk,
+    ) {
+        self.running = None;
+        let Some(replica) = replicas.get_mut(&id) else { return };
+        match disk.storage.import_blocks(id, blocks, runs) {
+            Ok(()) => replica.import.is_blocked = false,
+            Err(StorageError::Busy) => self.may_have_work = false,
+            Err(error) => replica.postpone_import(context, error == StorageError::Unavailable),
+        }
+    }
+
+    pub fn handle_versions(&mut self, token: u64, versions: &VersionList) {
+        if let Some((_, Step::Comparing(_, comparison))) = &mut self.running {
+            comparison.handle_versions(token, versions);
+        }
+    }
+}
+
+/// Passes the blocks of `versions` only if a complete peer has the same. Otherwise they are repeated.
+fn finish_comparison(
+    context: &mut Context,
+    disk: &mut Disk<impl Storage>,
+    replica: &mut Replica,
+    versions: &VersionList,
+    comparison: &PeerComparison,
+) {
+    let required_index = replica.import.required_index;
+    let answer =
+        comparison.answers.first().filter(|it| Some(it.1.get_complete_index()) >= required_index);
+    let Some((peer, peer_versions)) = answer.filter(|_| replica.is_intact()) else {
+        replica.import.failure_count += 1;
+        return replica.postpone_import(context, false);
+    };
+    let differences = versions.find_differences(peer_versions);
+    if !differences.is_empty() {
+        replica.report_differences(context, *peer, &differences);
+        replica.import.failure_count += 1;
+        return replica.postpone_import(context, true);
+    }
+    replica.import.is_blocked = false;
+    replica.import.compared_block = versions.get_blocks().end.min(peer_versions.get_blocks().end);
+    if replica.import.compared_block >= MAX_VOLUME_BLOCKS {
+        replica.finish_import(disk);
+    }
+}

@@ -1,0 +1,153 @@
+//! Frees the parts of the sparse files that no checkpoint refers to.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use qvol_core::{BLOCK_BYTES, ReplicaId, WalPosition};
+
+use super::table::PAGE_BLOCKS;
+use crate::{
+    DiskResult, FileId, Request, Response,
+    flow::FreeStep,
+    mapped::{extensions::Extensions, replica::Replica},
+    replica_log::Generation,
+    state::State,
+};
+
+const PAGE_BYTES: u64 = PAGE_BLOCKS * BLOCK_BYTES;
+
+#[derive(Default)]
+struct FileProgress {
+    /// The blocks of the table's pages before this one are punched.
+    punched_page: u64,
+    removal_offset: u64,
+}
+
+#[derive(Default)]
+pub struct Reclaimer {
+    /// The sparse files that exist.
+    files: BTreeMap<FileId, FileProgress>,
+    /// Those that may have something to free. Each checkpoint lists all again, which repeats what failed.
+    queue: BTreeSet<FileId>,
+    /// The file of the request in flight, and the end page if that is a punch.
+    running: Option<(FileId, Option<u64>)>,
+    /// Those of this start's last checkpoint. Until its first one, the WAL may refer to any file.
+    cursors: Option<BTreeMap<ReplicaId, u64>>,
+    /// The position of the last deletion of a replica, until it is durable.
+    deletion_position: Option<WalPosition>,
+    /// The bytes that each generation has copied, until it has a checkpoint.
+    copied_bytes: VecDeque<(Generation, u64)>,
+    /// Those of earlier generations, until the queue is empty.
+    checkpointed_bytes: u64,
+}
+
+impl Reclaimer {
+    pub fn new(files: impl Iterator<Item = FileId>) -> Self {
+        let queue = BTreeSet::from_iter(files.filter(|file| file.get_replica().is_some()));
+        let files = queue.iter().map(|file| (*file, FileProgress::default())).collect();
+        Self { files, queue, ..Self::default() }
+    }
+
+    pub fn has_files(&self) -> bool {
+        !self.files.is_empty()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.deletion_position.is_none()
+    }
+
+    /// Returns the bytes that are both in the data files and in the sparse files.
+    pub fn get_duplicated_bytes(&self) -> u64 {
+        self.checkpointed_bytes + self.copied_bytes.iter().map(|(_, bytes)| bytes).sum::<u64>()
+    }
+
+    pub fn record_copy(&mut self, generation: Generation, bytes: u64) {
+        match self.copied_bytes.back_mut() {
+            Some((last, total_bytes)) if *last == generation => *total_bytes += bytes,
+            _ => self.copied_bytes.push_back((generation, bytes)),
+        }
+    }
+
+    /// A deleted replica's files wait for no checkpoint, which may need their space.
+    pub fn record_deletion(&mut self, position: WalPosition) {
+        self.deletion_position = self.has_files().then_some(position);
+    }
+
+    /// Follows the checkpoint of `generation`, which holds `extensions`.
+    pub fn record_checkpoint(&mut self, generation: Generation, extensions: &Extensions) {
+        while let Some((_, bytes)) = self.copied_bytes.pop_front_if(|it| it.0 <= generation) {
+            self.checkpointed_bytes += bytes;
+        }
+        let roots = extensions.roots.iter();
+        self.cursors = Some(roots.filter_map(|(id, it)| Some((*id, it.import_cursor?))).collect());
+        self.queue.extend(self.files.keys());
+    }
+
+    /// Returns whether [`Self::start_step`] may have a request.
+    pub fn advance(&mut self, durable_position: WalPosition) -> bool {
+        if self.deletion_position.take_if(|position| *position <= durable_position).is_some() {
+            self.queue.extend(self.files.keys());
+        }
+        if self.queue.is_empty() {
+            self.checkpointed_bytes = 0;
+        }
+        self.running.is_none() && !self.queue.is_empty()
+    }
+
+    pub fn start_step(
+        &mut self,
+        state: &mut State<Replica>,
+        durable_position: WalPosition,
+        step: FreeStep,
+    ) -> Option<Request> {
+        while let Some(&file) = self.queue.first() {
+            let id = file.get_replica().expect("each sparse file belongs to a replica");
+            let replica = state.replicas.get_mut(&id);
+            let is_deleted = (replica.as_ref())
+                .is_none_or(|it| it.deletion_position.is_some_and(|at| at <= durable_position));
+            let cursor = self.cursors.as_ref().map_or(Some(0), |cursors| cursors.get(&id).copied());
+            let FileProgress { punched_page, removal_offset: offset } = self.files[&file];
+            let Some(end_page) = cursor.filter(|_| !is_deleted).map(|it| it / PAGE_BLOCKS) else {
+                self.running = Some((file, None));
+                return Some(Request::RemoveStep { file, offset, length: step.max_bytes });
+            };
+            if let Some(source) = replica.and_then(|replica| replica.source.as_mut())
+                && matches!(file, FileId::Blocks(..))
+            {
+                let find_page =
+                    |page| source.summary.find_stored_page(page).filter(|it| *it < end_page);
+                let pages = std::iter::successors(find_page(punched_page), |it| find_page(it + 1));
+                let pages =
+                    Vec::from_iter(pages.take(step.max_bytes.div_ceil(PAGE_BYTES) as usize));
+                if let Some((first, last)) = pages.first().zip(pages.last()) {
+                    self.running = Some((file, Some(last + 1)));
+                    let ranges = Vec::from_iter(Some(first * PAGE_BYTES..(last + 1) * PAGE_BYTES));
+                    return Some(Request::Punch { file, ranges });
+                }
+                self.files.entry(file).and_modify(|it| it.punched_page = end_page);
+                let block_files = FileId::list_replica_files(id).into_iter().skip(1);
+                let pages =
+                    block_files.filter_map(|file| Some(self.files.get(&file)?.punched_page));
+                source.remove_pages(pages.fold(end_page, u64::min));
+            }
+            self.queue.pop_first();
+        }
+        None
+    }
+
+    pub fn finish_step(&mut self, result: DiskResult) {
+        let (file, end_page) = self.running.take().expect("a request was started");
+        let progress = self.files.get_mut(&file).expect("only a removal forgets a file");
+        match (result, end_page) {
+            (Err(error), _) => {
+                tracing::warn!(%error, %file, "cannot free the space of an imported file");
+                self.queue.remove(&file);
+            }
+            (Ok(_), Some(page)) => progress.punched_page = page,
+            (Ok(Response::Length(offset)), None) => progress.removal_offset = offset,
+            (Ok(_), None) => {
+                self.files.remove(&file);
+                self.queue.remove(&file);
+            }
+        }
+    }
+}

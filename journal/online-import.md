@@ -1,0 +1,57 @@
+# Importing the sparse layout online
+
+## The problem
+
+Two engines doubled every storage change and test, and only the mapped one can carry snapshots. So the sparse one had to go, and its data had to open.
+Copying at the start would stop a fleet for 1.6 to 13 hours at 9 TB a host (an estimate from the copy's rate). Rebuilding from peers would take days, and the
+old engine would have to serve meanwhile. `docs/import.md` describes the result.
+
+## Decisions
+
+**A sparse checkpoint is a mapped one with empty trees.** Both engines shared the WAL and the mutations. So there is no conversion step, and no state between
+the formats that a crash could leave. `mapped-layout.md` had planned to run the sparse write-back once, which would have kept most of that engine.
+
+**The summaries stay in each checkpoint.** A file of their own would need two copies, damage rules and a way to record a salvage. They cost what they
+cost the sparse engine, and shrink as pages are punched. The same bitmap is the list of what is left to punch, so that needs no state either.
+
+**Large writes in the old WAL are read at the start.** They are in the sparse files, at addresses that no tree may hold. Keeping them there until the cursor passes
+would need a second, stored overlay. They get a sparse address only during the replay, so that they keep their order with repairs of the same version.
+
+**The shard drives the copy, not the engine.** It already has fair queues, a throttle that follows the guests' latency, and the reports that start repairs. The engine
+only logs repairs and a cursor. A staged payload can now be logged in parts, so 64 blocks of 64 versions take one write and one extent.
+
+**The cursor is a mutation.** The WAL's prefix rule then makes it safe, and lookups stop falling through at once. Punches still wait for a checkpoint, so that a lost WAL leaves the old blocks.
+
+**Turns are asked for between replicas.** The order is that of the replica ids, which are random, so all disks have work. The controller has no part in it.
+
+**An outdated table sector salvages nothing.** The sparse engine kept blocks whose data still matched. If the device had lost the data's write too, that served an old block.
+
+## Unconfirmed blocks
+
+Version 0.2.0 compared them inside the resync, with timeouts. Each timeout was a way to lose a block, and each wait a way to break a rate limit:
+five `bug-*` entries record that. The design was to let such a block hold up its replica's import until all voters have answered.
+
+The block waits, but the import does not. Mapped directories of format 3 hold CRC32Cs as well, so the map has to store unconfirmed blocks anyway. Stopping the cursor would
+add nothing to that, and would let one dead host keep a disk that is short of space from importing. What does matter:
+
+- A copy is no second opinion. It is now marked, so a resync may copy freely, and `chunk_comparison.rs` is gone.
+- No copy is deleted meanwhile. Retention did that for corrupt blocks already.
+- A read error differs from a mismatch. Without that, the same rule had to be reverted (`bug-corrupt-zero-block-never-repaired.md`).
+- A read of a sole copy waits. Two independent copies are served, or ordinary zeroes would block a volume that has a majority.
+
+A peer that lacks the version may still have it in its tail. So a replica confirms by itself only if all voters agree, and leaves the rest to the controller, which reads tails.
+
+**Not closed.** `upgrade_majorities.colliding_write_and_one_lost_host` concerns an entry, not a block. Taking it over as an unconfirmed block would make the volume writable.
+But if the third host then returns without it, the entry may be torn, and the block's previous version is overwritten. That trades a wait for a loss.
+
+## What went wrong
+
+- A lost page of the tree stands for corrupt blocks at version 1. Merged by version, it would have exposed the older block in the sparse file. It now takes that block's version.
+- The first version let the import use only the space that guests may use. That excludes the map's reserve of 1/64, so a disk over 98% full would have stopped for good, and refused overwrites.
+- The ballast was removed after the new format was recorded, which needs a directory and so space.
+- A deleted replica's files first waited for a checkpoint, which a full disk cannot write without their space.
+- With the tests' WAL of 1 MiB, a chunk spans three generations, and its staged payloads expire. 1 MiB then had 35 gaps. With 16 MiB it has at most 5.
+
+## Evidence
+
+The commit "Archive sparse directories that lost power under load" has the generator of `tests/data/aged`. Three of its 200 directories are kept.

@@ -1,0 +1,275 @@
+"""Sparse directories are imported under load, in turns, on a full disk and across crashes."""
+
+import contextlib
+import os
+import random
+import threading
+import time
+
+from harness.blocks import BLOCK_SIZE, MIB, build_block, overwrite_file
+from harness.dev_cluster import DevCluster
+from harness.nbd_client import NbdError
+from harness.processes import get_program, start_thread
+from harness.verdicts import (
+    check_promise,
+    log_message,
+    register_case,
+    require_condition,
+    wait_until,
+)
+
+PROGRAMS = {"0_1_0": "QVOL_OLD", "0_2_0": "QVOL_0_2_0"}
+
+
+class Guest:
+    """Overwrites and reads random blocks through node1, and repeats a request until it is answered."""
+
+    def __init__(self, cluster, mib_count):
+        self.cluster, self.content = cluster, bytearray(os.urandom(mib_count * MIB))
+        self.wrong_offsets, self.error_count, self.write_count = [], 0, 0
+        with cluster.connect_at_controller() as client:
+            for offset in range(0, len(self.content), MIB):
+                client.write(offset, bytes(self.content[offset : offset + MIB]))
+        self.client, self.stop_event = None, threading.Event()
+        self.thread = start_thread(self.run_load)
+
+    def run_request(self, function):
+        while True:
+            try:
+                self.client = self.client or self.cluster.connect_client("node1")
+                return function(self.client)
+            except NbdError:
+                self.error_count += 1
+            except OSError:
+                if self.client:
+                    self.client.close()
+                self.client = None
+            time.sleep(0.1)
+
+    def run_load(self):
+        rng = random.Random(1)
+        while not self.stop_event.wait(0.002):
+            length = rng.choice([1, 1, 2, 40]) * BLOCK_SIZE
+            offset = rng.randrange(0, len(self.content) - length, BLOCK_SIZE)
+            data = bytes(length) if rng.random() < 0.1 else rng.randbytes(length)
+            self.overwrite(offset, data)
+            self.verify(rng.randrange(0, len(self.content) - MIB, BLOCK_SIZE), length)
+
+    def overwrite(self, offset, data):
+        self.run_request(lambda client: client.write(offset, data))
+        self.content[offset : offset + len(data)] = data
+        self.write_count += 1
+
+    def verify(self, offset, length):
+        data = self.run_request(lambda client: client.read(offset, length))
+        if data != self.content[offset : offset + length]:
+            self.wrong_offsets.append(offset)
+
+    def stop_and_check(self):
+        """Reads everything without node2, and then without node3."""
+        self.stop_event.set()
+        self.thread.join()
+        for name in ("node2", "node3"):
+            self.cluster.wait_until_healthy()
+            self.cluster.kill_nodes(name)
+            for offset in range(0, len(self.content), MIB):
+                self.verify(offset, MIB)
+            self.cluster.start_nodes(name)
+        defects = self.cluster.search_logs("damaged|stops voting|corrupt|replaced")
+        check_promise(
+            not (self.wrong_offsets or self.error_count or defects),
+            f"{self.wrong_offsets=}, {self.error_count=}, {defects=}",
+        )
+
+
+def get_import_states(cluster):
+    return {it["node"]: it["state"] for it in cluster.query_json("status")["imports"]}
+
+
+def list_sparse_files(cluster, *names):
+    directories = [cluster.nodes[name].data_directory for name in names]
+    patterns = ("*.table", "*.blocks-?", "ballast")
+    return [path for it in directories for glob in patterns for path in it.glob(glob)]
+
+
+def wait_for_imports(cluster, timeout=90):
+    def is_finished():
+        files = list_sparse_files(cluster, *cluster.nodes)
+        return not files and not get_import_states(cluster)
+
+    start = time.monotonic()
+    has_finished = wait_until(is_finished, timeout)
+    log_message(f"the imports took {time.monotonic() - start:.1f} s")
+    check_promise(has_finished, f"status says {cluster.try_cli('status --all').text}")
+
+
+def restart_on_new_version(cluster, *names):
+    cluster.kill_nodes(*cluster.nodes)
+    cluster.program = get_program()
+    cluster.start_nodes(*(names or cluster.nodes))
+
+
+@register_case(*PROGRAMS, "0_2_0_mapped", core_count=2)
+def upgrade_under_load(variant):
+    """All nodes are killed and upgraded under a guest. One is killed again each second."""
+    settings = {"wal_size": "8MiB", "resync_max_rate": "16MiB"}
+    if "mapped" in variant:
+        settings["storage_layout"] = "mapped"
+    cluster = DevCluster(3, settings, program=PROGRAMS[variant[:5]])
+    cluster.create_volume(size="64MiB")
+    guest = Guest(cluster, 48)
+    time.sleep(3)
+    restart_on_new_version(cluster)
+    old_count, rng = guest.write_count, random.Random(2)
+    for _ in range(10):
+        time.sleep(0.5 + rng.random())
+        cluster.kill_nodes(name := rng.choice(list(cluster.nodes)))
+        cluster.start_nodes(name)
+    wait_for_imports(cluster)
+    assert guest.write_count > old_count + 100, "the guest made no progress"
+    guest.stop_and_check()
+
+
+@register_case("ext4", "xfs", core_count=2)
+def disks_are_90_percent_full(file_system):
+    cluster = DevCluster(
+        3,
+        {"wal_size": "4MiB"},
+        program="QVOL_0_2_0",
+        disk={"size": 400 * MIB, "file_system": file_system},
+    )
+    cluster.create_volume(size="512MiB")
+
+    def get_free_bytes():
+        statistics = os.statvfs(cluster.disks["node1"].mount_point)
+        return [
+            it * statistics.f_frsize
+            for it in (statistics.f_bavail, statistics.f_blocks)
+        ]
+
+    free_bytes, total_bytes = get_free_bytes()
+    guest = Guest(cluster, (free_bytes - total_bytes // 10) // MIB)
+    time.sleep(2)
+    assert get_free_bytes()[0] <= total_bytes // 10 + 2 * MIB
+    restart_on_new_version(cluster)
+    wait_for_imports(cluster)
+    guest.stop_and_check()
+
+
+@register_case(*PROGRAMS)
+def another_program_has_filled_the_disks(variant):
+    """The space of the ballast is enough to start and to serve. The import ends once there is more."""
+    cluster = DevCluster(
+        3, {"wal_size": "16MiB"}, program=PROGRAMS[variant], disk={"size": 160 * MIB}
+    )
+    cluster.create_volume(size="64MiB")
+    cluster.fill_volume("node1", 32)
+    time.sleep(4)
+    cluster.write_block("node1")
+    cluster.kill_nodes(*cluster.nodes)
+    for disk in cluster.disks.values():
+        disk.fill_free_space()
+    restart_on_new_version(cluster)
+    label = cluster.try_read_label("node1", timeout=20)
+    check_promise(label == "data", f"a read gave {label!r}")
+    for disk in cluster.disks.values():
+        (disk.mount_point / "filler").unlink()
+    wait_for_imports(cluster)
+
+
+@register_case()
+def replicas_take_turns():
+    """Status shows at most one replica at work, and its progress."""
+    settings = {
+        "wal_size": "8MiB",
+        "resync_min_rate": "8MiB",
+        "resync_max_rate": "8MiB",
+    }
+    cluster = DevCluster(3, settings, program="QVOL_0_2_0")
+    cluster.create_volume(size="64MiB")
+    cluster.fill_volume("node1", 24)
+    time.sleep(4)
+    restart_on_new_version(cluster)
+    cluster.wait_for_hosts()
+    text = cluster.run_cli("status").text
+    check_promise("Imports  3: " in text, f"status says {text!r}")
+    states, remaining_sizes = set(), set()
+    while imports := cluster.query_json("status")["imports"]:
+        active = [it for it in imports if it["state"] != "waiting"]
+        # The hosts' answers are not of one instant.
+        copying = [it for it in active if it["state"] == "copying"]
+        check_promise(len(copying) <= 1, f"{imports=}")
+        states.update((it["node"], it["state"]) for it in active)
+        remaining_sizes.update(it["remaining_bytes"] for it in copying)
+        time.sleep(0.2)
+    expected = {(name, it) for name in cluster.nodes for it in ("copying", "comparing")}
+    check_promise(
+        states == expected and len(remaining_sizes) > 3,
+        f"{states=}, {remaining_sizes=}",
+    )
+
+
+@register_case()
+def difference_stops_the_other_replicas():
+    """Each replica has other data with the same CRC32C, so the first comparison fails."""
+    cluster = DevCluster(3, program="QVOL_OLD")
+    cluster.create_volume(size="64MiB")
+    cluster.write_block("node1")
+    locations = {name: cluster.find_block(name) for name in cluster.nodes}
+    time.sleep(2)
+    cluster.stop_nodes(*cluster.nodes)
+    for name, location in locations.items():
+        overwrite_file(*location, build_block(name, 0))
+    cluster.program = get_program()
+    cluster.start_nodes(*cluster.nodes)
+    require_condition(
+        lambda: "import_blocked" in cluster.list_problem_kinds(), 30, "a blocked import"
+    )
+    time.sleep(5)
+    states = get_import_states(cluster)
+    check_promise(
+        sorted(states.values()) == ["blocked", "waiting", "waiting"], f"{states=}"
+    )
+    cluster.write_block("node1", "new")
+    wait_for_imports(cluster)
+
+
+@register_case("short", "ample")
+def host_starts_alone(variant):
+    """It waits for a majority and for its turn, unless it is short of space."""
+    capacity = {"short": "82MiB", "ample": "1GiB"}[variant]
+    cluster = DevCluster(3, {"wal_size": "4MiB"}, program="QVOL_0_2_0")
+    cluster.create_volume(size="64MiB")
+    cluster.fill_volume("node1", 64)
+    time.sleep(4)
+    cluster.edit_config(r"(?m)^wal_size = .*$", rf'\g<0>\ncapacity = "{capacity}"')
+    restart_on_new_version(cluster, "node1")
+    is_imported = wait_until(lambda: not list_sparse_files(cluster, "node1"), 20)
+    check_promise(is_imported == (variant == "short"), f"{is_imported=}")
+
+
+@register_case()
+def sole_unconfirmed_copy_waits_for_the_silent_voter():
+    """node1's device has zeroed a block that node3 has missed. node2 is down while node3 catches up."""
+    cluster = DevCluster(3, program="QVOL_OLD")
+    cluster.create_volume(size="64MiB")
+    with cluster.connect_at_controller() as client:
+        cluster.stop_nodes("node3")
+        for index in range(32):
+            client.write_block(index)
+    location = cluster.find_block("node1")
+    time.sleep(2)
+    cluster.stop_nodes("node1", "node2")
+    overwrite_file(*location, bytes(BLOCK_SIZE))
+    cluster.program = get_program()
+    cluster.start_nodes("node1", "node3")
+    cluster.write_block("node1", index=100)
+    require_condition(lambda: cluster.search_logs("resync finished"), 30, "the resync")
+    labels = [cluster.try_read_label("node1", timeout=12, index=it) for it in (0, 1)]
+    check_promise(labels == ["timeout", "data"], f"without node2, {labels=}")
+    cluster.start_nodes("node2")
+    wait_for_imports(cluster)
+    cluster.kill_nodes("node2")
+    with contextlib.closing(cluster.connect_client("node3")) as client:
+        label = client.read_label(0)
+    check_promise(label == "data", f"after the imports, {label=}")

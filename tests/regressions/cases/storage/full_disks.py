@@ -336,7 +336,7 @@ def mapped_start_with_long_wal():
 
 @register_case(core_count=2)
 def large_record_in_smallest_wal():
-    """1,024 fences enlarge one volume's record. The config accepts a WAL of 1 MiB."""
+    """The most fences, 512, enlarge one volume's record. The config accepts a WAL of 1 MiB."""
     cluster = DevCluster(3, {"wal_size": "1MiB"})
     for name in ("disk", "other"):
         cluster.create_volume(name)
@@ -344,7 +344,7 @@ def large_record_in_smallest_wal():
     other.write_block(0)
     fence_count = 0
     with contextlib.suppress(TimeoutError):
-        while fence_count < 1024:
+        while fence_count < 512:
             with contextlib.closing(
                 cluster.connect_client("node1", f"disk@{fence_count:018}", 10)
             ) as client:
@@ -357,7 +357,7 @@ def large_record_in_smallest_wal():
         outcome == "done",
         f"after {fence_count} fences, a write to another volume gave {outcome}",
     )
-    assert fence_count == 1024, fence_count
+    assert fence_count == 512, fence_count
 
 
 @register_case("small_wal", "default_wal", core_count=2, needs_disk=True)

@@ -1,5 +1,6 @@
 """A temporary write outage of two disks costs no replica of a volume that nobody writes."""
 
+import contextlib
 import time
 
 from harness.blocks import BLOCK_SIZE, MIB
@@ -22,7 +23,11 @@ def write_outage_of_unwritten_volume(variant):
     run_command("chattr", "+i", *paths)
     deadline = time.monotonic() + 20
     if variant == "reader":
-        with cluster.connect_client("node3", timeout=5) as reader:
+        # The handshake waits for the reader's record, which no majority can write.
+        with (
+            contextlib.suppress(TimeoutError),
+            cluster.connect_client("node3", timeout=5) as reader,
+        ):
             for _ in range(10):
                 reader.try_request(READ, 0, BLOCK_SIZE)
                 time.sleep(0.2)

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// A volume that has a quorum has two replicas, so one silent host cannot hide it.
-const MAX_SILENT_HOST_COUNT: usize = 1;
+pub(super) const MAX_SILENT_HOST_COUNT: usize = 1;
 
 /// Flags the record of `name`, or writes a flagged one, and ends a create or delete of `volume` that
 /// waits. The record of another volume stays as it is.

@@ -97,6 +97,15 @@ pub(super) async fn place_volume(
     if context.surveyor.state.borrow().volumes.has_deleted_in(intent.get_volume_range(&spec.name)) {
         return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
     }
+    if intent.history.is_some_and(|recorded| recorded != history)
+        && context.surveyor.state.borrow().may_have_forgotten_deletions
+    {
+        let message = format!(
+            "the store was restored, and volume {} may have been created and deleted since: create it again",
+            spec.name
+        );
+        return remove_intent(context, intent, Err(IntentError::Refused(message))).await;
+    }
 
     let (first, last) = intent.get_volume_range(&spec.name).into_inner();
     let volume = VolumeId(context.io.rng.borrow_mut().u64(first.0..=last.0));

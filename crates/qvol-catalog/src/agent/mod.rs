@@ -23,6 +23,7 @@ mod reconciler;
 mod reporter;
 mod survey;
 mod sync;
+mod tombstones;
 mod volume;
 mod volume_index;
 
@@ -32,7 +33,7 @@ use futures::executor::LocalPool;
 use qvol_core::{CallResult, NodeId};
 
 use self::context::Context;
-pub use self::io::AgentEvent;
+pub use self::{io::AgentEvent, tombstones::MAX_STORED_TOMBSTONE_COUNT};
 use crate::{Operation, StoreHealth, StoreResult};
 
 /// One iteration of the caller's loop is: [`Agent::set_time`], every input that is ready,
@@ -49,6 +50,9 @@ impl Agent {
         let executor = LocalPool::new();
         let context =
             Rc::new(Context::new(node, io::Io::new(seed, now, executor.spawner()).into()));
+        // First, so that it reads the cached catalog before a sync replaces that.
+        context.spawn(tombstones::remove_stale_listings);
+        context.spawn(tombstones::run_settlement);
         context.spawn(polling::run_polling);
         context.spawn(names::serve_name_queries);
         Self { executor, context }

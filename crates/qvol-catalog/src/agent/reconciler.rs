@@ -26,6 +26,8 @@ use super::{
     io::{CALL_TIMEOUT, Failure},
     migration::migrate_store,
     reporter::MAX_REPORTED_VOLUME_COUNT,
+    tombstones::Pruner,
+    volume_index::ReportSource,
 };
 use crate::{Entry, Guard, Revision, StoreRequest, Transaction, records::*};
 
@@ -95,6 +97,7 @@ struct Reconciler {
     /// The head revision, survey version, names being created and `is_repaired` at the last complete comparison.
     followed: Option<(Revision, u64, BTreeSet<String>, bool)>,
     has_truncated_report: bool,
+    pruner: Pruner,
     next_reachability_check_time: Duration,
     /// When to compact, and to which revision.
     next_compaction: Option<(Duration, Revision)>,
@@ -152,6 +155,9 @@ impl Reconciler {
             context.surveyor.survey_hosts(Duration::ZERO).await?;
         } else if self.has_truncated_report {
             context.surveyor.survey_hosts(SURVEY_INTERVAL).await?;
+        }
+        if is_repaired {
+            self.pruner.prune_if_due(context).await?;
         }
         let is_survey_complete = self.is_survey_complete(context);
         // A restore may have gone unnoticed, so a new reconciler does this too.
@@ -217,7 +223,12 @@ impl Reconciler {
                     report.replicas.clear();
                 }
                 self.has_truncated_report |= report.replicas.len() >= MAX_REPORTED_VOLUME_COUNT;
-                context.surveyor.state.borrow_mut().volumes.merge_report(report);
+                context
+                    .surveyor
+                    .state
+                    .borrow_mut()
+                    .volumes
+                    .merge_report(ReportSource::Store(entry.key), report);
             }
         };
         Ok(context.io.list_entries(STATUS_PREFIX, STATUS_PAGE_SIZE, visit).await?)

@@ -114,7 +114,8 @@ fn build_report(catalog: &CatalogCopy, status: &HostStatus) -> HostReport {
     report.replicas.sort_by_key(|replica| replica.state != ReplicaState::Diverged);
     report.replicas.truncate(MAX_REPORTED_VOLUME_COUNT);
     if !report.deleted_volumes.is_empty() {
-        let listed = catalog.volumes.values().map(|location| location.volume);
+        let listed = catalog.volumes.values().chain(catalog.duplicates.values().flatten());
+        let listed = listed.map(|it| it.volume).chain(catalog.abandoned_volumes.keys().copied());
         let deleted = listed.filter(|volume| report.deleted_volumes.contains(volume));
         report.deleted_volumes = deleted.take(MAX_REPORTED_VOLUME_COUNT).collect();
     }

@@ -16,7 +16,7 @@ use qvol_core::{
 
 use super::{
     io::{CALL_TIMEOUT, Failure, Io},
-    volume_index::VolumeIndex,
+    volume_index::{ReportSource, VolumeIndex},
 };
 use crate::STORE_TIMEOUT;
 use crate::records::{HostReport, VolumeRecord};
@@ -75,6 +75,8 @@ pub(super) struct Survey {
     /// When the last complete survey started and ended.
     period: Option<(Duration, Duration)>,
     is_expired: bool,
+    /// Until then, a volume that has neither a replica nor a tombstone has not been deleted.
+    pub may_have_forgotten_deletions: bool,
     /// Counts the resets, to discard replies that were requested before one.
     generation: u64,
 }
@@ -236,7 +238,8 @@ impl Survey {
             observation.is_being_asked = false;
             return;
         };
-        self.volumes.merge_report(HostReport::from(&*status));
+        self.volumes.merge_report(ReportSource::Survey(node), HostReport::from(&*status));
+        self.may_have_forgotten_deletions |= status.tombstone_counts.disks_at_limit > 0;
         let pending = status.replicas.iter().filter(|replica| replica.config.is_none());
         let pending_volumes = pending.map(|replica| {
             (
@@ -312,6 +315,7 @@ impl Surveyor {
                     for straggler in awaited {
                         straggler.reachability = Reachability::Unreachable;
                     }
+                    survey.volumes.forget_unreported(io.get_time());
                     (survey.period, survey.is_expired) = (Some((start, io.get_time())), false);
                     break;
                 }

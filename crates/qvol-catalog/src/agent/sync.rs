@@ -74,6 +74,8 @@ pub(super) struct SyncState {
     /// It has no hosts. Its volumes are shared with the node, unless that has taken a peer's copy instead.
     applied_catalog: CatalogCopy,
     retained_names: BTreeSet<String>,
+    /// The names that the last full sync retained, until the check for stale listings takes them.
+    pub missing_names: BTreeSet<String>,
     retention_deadline: Duration,
     started_poll_count: u64,
     last_successful_poll: u64,
@@ -400,6 +402,7 @@ impl Syncer {
         }
         let mut state = self.state.borrow_mut();
         state.retained_names = missing.values().map(|&(_, name)| name.clone()).collect();
+        state.missing_names = state.retained_names.clone();
         state.retention_deadline = self.io.get_time() + RETENTION;
         Ok(catalog)
     }

@@ -3,25 +3,47 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
+    time::Duration,
 };
 
 use qvol_core::{NodeId, VolumeId, VolumeLocation};
 
 use crate::records::{HostReport, VolumeRecord};
 
+/// Outlasts a report that was on its way when its volume was deleted.
+const DELETION_RETENTION: Duration = Duration::from_secs(60);
+
+/// Each has only its last report counted.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReportSource {
+    Survey(NodeId),
+    /// The key of a status record.
+    Store(String),
+}
+
 /// The highest version seen of each volume, and the volumes known to be deleted.
 #[derive(Default)]
 pub(super) struct VolumeIndex {
     /// A name has several volumes until the deletion of the older ones is reported.
     by_name: BTreeMap<String, Vec<VolumeRecord>>,
-    deleted: BTreeSet<VolumeId>,
+    /// With the time of the first [`Self::forget_unreported`] after each was last marked.
+    deleted: BTreeMap<VolumeId, Option<Duration>>,
+    reported: BTreeMap<ReportSource, Vec<VolumeId>>,
+    /// The volumes that only this node's cache has vouched for.
+    cached: BTreeSet<VolumeId>,
     /// Counts the changes.
     pub version: u64,
 }
 
 impl VolumeIndex {
-    pub fn merge_report(&mut self, report: HostReport) {
+    pub fn merge_report(&mut self, source: ReportSource, report: HostReport) {
         self.version += 1;
+        let mut volumes = Vec::from_iter(report.replicas.iter().map(|it| it.record.volume));
+        // A status record is merged only once, and has only the deletions that are still listed.
+        if matches!(source, ReportSource::Store(_)) {
+            volumes.extend(&report.deleted_volumes);
+        }
+        self.reported.insert(source, volumes);
         report.deleted_volumes.into_iter().for_each(|volume| self.mark_deleted(volume));
         for replica in report.replicas {
             let records = self.by_name.entry(replica.name).or_default();
@@ -35,11 +57,11 @@ impl VolumeIndex {
 
     /// Records that a majority of the volume committed its deletion.
     pub fn mark_deleted(&mut self, volume: VolumeId) {
-        self.version += u64::from(self.deleted.insert(volume));
+        self.version += u64::from(self.deleted.insert(volume, None).is_none());
     }
 
     pub fn is_deleted(&self, volume: VolumeId) -> bool {
-        self.deleted.contains(&volume)
+        self.deleted.contains_key(&volume)
     }
 
     pub fn has_deleted_in(&self, range: RangeInclusive<VolumeId>) -> bool {
@@ -70,6 +92,7 @@ impl VolumeIndex {
 
     pub fn insert_if_absent(&mut self, name: &str, record: VolumeRecord) {
         if self.find_volumes(name).next().is_none() && !self.is_deleted(record.volume) {
+            self.cached.insert(record.volume);
             self.by_name.entry(name.into()).or_default().push(record);
             self.version += 1;
         }
@@ -79,9 +102,33 @@ impl VolumeIndex {
         self.by_name.keys()
     }
 
+    /// Returns the volumes that a last report has.
+    pub fn list_reported(&self) -> BTreeSet<VolumeId> {
+        self.reported.values().flatten().copied().collect()
+    }
+
+    /// Lets [`Self::forget_unreported`] drop a volume of [`Self::insert_if_absent`].
+    pub fn remove_cached(&mut self, volume: VolumeId) {
+        self.cached.remove(&volume);
+    }
+
+    /// Drops the volumes that no last report has. Their deletion may be forgotten before this node sees it.
+    pub fn forget_unreported(&mut self, now: Duration) {
+        let reported = self.list_reported();
+        self.cached
+            .retain(|volume| !self.deleted.contains_key(volume) && !reported.contains(volume));
+        self.by_name.retain(|_, records| {
+            records.retain(|it| reported.contains(&it.volume) || self.cached.contains(&it.volume));
+            !records.is_empty()
+        });
+        self.deleted.retain(|volume, marked_at| {
+            now < *marked_at.get_or_insert(now) + DELETION_RETENTION || reported.contains(volume)
+        });
+    }
+
     pub fn prune_deleted(&mut self) {
         self.by_name.retain(|_, records| {
-            records.retain(|it| !self.deleted.contains(&it.volume));
+            records.retain(|it| !self.deleted.contains_key(&it.volume));
             !records.is_empty()
         });
     }

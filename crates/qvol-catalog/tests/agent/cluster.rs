@@ -57,7 +57,7 @@ enum Input {
 pub struct Host {
     process: Option<Process>,
     /// The disk of a stopped host.
-    disk: (MemoryStorage, CatalogCopy),
+    pub disk: (MemoryStorage, CatalogCopy),
     start_count: u64,
     /// When the store received each of this host's transactions.
     pub write_times: Vec<Duration>,
@@ -78,6 +78,7 @@ pub struct Cluster {
     /// These exchange no message with other hosts, and still reach the store.
     pub isolated_hosts: BTreeSet<usize>,
     rack_count: usize,
+    settings: Settings,
     call_results: BTreeMap<u64, qvol_core::CallResult>,
     indexes: BTreeMap<NodeId, usize>,
     /// By arrival time and sequence number: the host, its start count when sent, and the input.
@@ -91,6 +92,15 @@ impl Cluster {
     }
 
     pub fn with_options(host_count: usize, rack_count: usize, seed: u64) -> Self {
+        Self::with_settings(host_count, rack_count, seed, Settings::default())
+    }
+
+    pub fn with_settings(
+        host_count: usize,
+        rack_count: usize,
+        seed: u64,
+        settings: Settings,
+    ) -> Self {
         let mut cluster = Self {
             now: Duration::from_secs(1_000_000),
             hosts: (0..host_count).map(|_| Host::default()).collect(),
@@ -103,6 +113,7 @@ impl Cluster {
             message_delays: BTreeMap::new(),
             isolated_hosts: BTreeSet::new(),
             rack_count,
+            settings,
             call_results: BTreeMap::new(),
             indexes: (0..host_count).map(|index| (get_node_id(index), index)).collect(),
             inputs: BTreeMap::new(),
@@ -128,7 +139,7 @@ impl Cluster {
         let (storage, catalog) = std::mem::take(&mut self.hosts[index].disk);
         let options = NodeOptions {
             role: Role::Host(self.build_info(index)),
-            settings: Settings::default(),
+            settings: self.settings.clone(),
             seed: self.rng.u64(..),
             start_time: self.now,
             catalog,

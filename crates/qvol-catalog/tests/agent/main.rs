@@ -10,6 +10,7 @@ mod operations;
 mod random;
 mod repair;
 mod reporting;
+mod tombstones;
 mod upgrade;
 
 use std::time::Duration;

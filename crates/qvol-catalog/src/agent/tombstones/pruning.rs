@@ -1,0 +1,56 @@
+//! Removes the store's oldest tombstones.
+
+use std::time::Duration;
+
+use qvol_core::VolumeId;
+
+use crate::{
+    Entry, MAX_OPERATION_COUNT, StoreError, Transaction,
+    agent::{context::Context, sync::PAGE_SIZE},
+    records::{DELETED_PREFIX, get_tombstone_key, is_deletion},
+};
+
+/// The store keeps this many of the newest, and each of a volume that a host's last report has.
+pub const MAX_STORED_TOMBSTONE_COUNT: usize = 4096;
+const PRUNING_INTERVAL: Duration = Duration::from_secs(20);
+/// Bounds how long one pass of the reconciler prunes.
+const MAX_PRUNED_COUNT: usize = 16 << 10;
+
+#[derive(Default)]
+pub struct Pruner {
+    next_time: Duration,
+}
+
+impl Pruner {
+    /// The survey must have merged the status records. A volume that one of them has would otherwise
+    /// be listed again, and its absent host would keep the replica.
+    pub async fn prune_if_due(&mut self, context: &Context) -> Result<(), StoreError> {
+        if context.io.get_time() < self.next_time {
+            return Ok(());
+        }
+        self.next_time = context.io.get_time() + PRUNING_INTERVAL;
+        let mut tombstones = Vec::new();
+        let visit = |entry: Entry| {
+            if let Ok(volume) = entry.key[DELETED_PREFIX.len()..].parse::<VolumeId>()
+                && is_deletion(&entry)
+            {
+                tombstones.push((entry.revision, volume));
+            }
+        };
+        context.io.list_entries(DELETED_PREFIX, PAGE_SIZE, visit).await?;
+        let reported = context.surveyor.state.borrow().volumes.list_reported();
+        tombstones.retain(|(_, volume)| !reported.contains(volume));
+        tombstones.sort_unstable();
+        let excess_count = tombstones.len().saturating_sub(MAX_STORED_TOMBSTONE_COUNT);
+        // One at a time, which leaves the committer's other workers to the operator's requests.
+        for page in tombstones[..excess_count.min(MAX_PRUNED_COUNT)].chunks(MAX_OPERATION_COUNT) {
+            let writes =
+                page.iter().map(|(_, volume)| (get_tombstone_key(*volume), None)).collect();
+            context.committer.commit(Transaction { guards: Vec::new(), writes }).await?;
+        }
+        if excess_count > MAX_PRUNED_COUNT {
+            self.next_time = Duration::ZERO;
+        }
+        Ok(())
+    }
+}

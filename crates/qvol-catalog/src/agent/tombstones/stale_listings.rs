@@ -1,0 +1,128 @@
+//! Frees the names of forgotten volumes that a restored store, or a paused reconciler, has listed again.
+//!
+//! A volume that has lost all its replicas looks the same, and must stay listed as unavailable. So only
+//! a listing that is new to this node is checked, and only once some disk may have forgotten a deletion.
+
+use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use qvol_core::{VolumeId, VolumeLocation};
+
+use crate::{
+    Guard, StoreError, Transaction,
+    agent::{abandonment::MAX_SILENT_HOST_COUNT, context::Context, io::Failure},
+    records::*,
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// By then a new volume is in its hosts' status records, so it costs no survey.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
+/// A node that is not the reconciler keeps a new listing this long, in case it becomes that.
+const RETENTION: Duration = Duration::from_secs(3600);
+const MAX_CONCURRENT_REMOVAL_COUNT: usize = 64;
+
+#[derive(Default)]
+struct NewListings {
+    /// This node's catalog at the last check. `None` until the cached one is read.
+    previous: Option<Arc<BTreeMap<String, VolumeLocation>>>,
+    /// By name: the volume, and when to look for its replicas.
+    unconfirmed: BTreeMap<String, (VolumeId, Duration)>,
+}
+
+pub async fn remove_stale_listings(context: &Rc<Context>) {
+    let mut listings = NewListings::default();
+    loop {
+        if let Err(error) = listings.check_catalog(context).await {
+            tracing::debug!(%error, "checking the new listings failed and will be retried");
+        }
+        context.io.sleep(CHECK_INTERVAL).await;
+    }
+}
+
+impl NewListings {
+    async fn check_catalog(&mut self, context: &Context) -> Result<(), Failure> {
+        let catalog = context.io.get_local_catalog().await?;
+        let now = context.io.get_time();
+        self.record_changes(&catalog.volumes, now);
+        // A node that has been away caches forgotten volumes, and lists them again as the reconciler.
+        for name in std::mem::take(&mut context.syncer.state.borrow_mut().missing_names) {
+            if let Some(listed) = catalog.volumes.get(&name) {
+                self.unconfirmed.insert(name, (listed.volume, now + REPORT_TIMEOUT));
+            }
+        }
+        if !context.syncer.state.borrow().is_leader() {
+            self.unconfirmed.retain(|_, (_, due_time)| now < *due_time + RETENTION);
+            return Ok(());
+        }
+        if !context.syncer.state.borrow().is_repaired || !self.retain_unreported(context, now) {
+            return Ok(());
+        }
+        context.surveyor.survey_hosts(Duration::ZERO).await?;
+        self.retain_unreported(context, now);
+        let mut stale = Vec::new();
+        {
+            let survey = context.surveyor.state.borrow();
+            let silent =
+                Vec::from_iter(catalog.hosts.keys().filter(|it| survey.is_unreachable(**it)));
+            let may_have_forgotten = survey.may_have_forgotten_deletions;
+            if silent.is_empty() && !may_have_forgotten {
+                self.unconfirmed.retain(|_, (_, due_time)| now < *due_time);
+            }
+            for (name, (volume, due_time)) in
+                self.unconfirmed.iter_mut().filter(|(_, it)| it.1 <= now)
+            {
+                *due_time = now + REPORT_TIMEOUT;
+                // A recovered volume starts with one voter.
+                let has_answer = catalog.volumes[name].nodes.iter().any(|it| !silent.contains(&it));
+                if may_have_forgotten && has_answer && silent.len() <= MAX_SILENT_HOST_COUNT {
+                    stale.push((name.as_str(), *volume));
+                }
+            }
+        }
+        {
+            let index = &mut context.surveyor.state.borrow_mut().volumes;
+            stale.iter().for_each(|(_, volume)| index.remove_cached(*volume));
+            index.forget_unreported(now);
+        }
+        let removals =
+            stream::iter(stale).map(|(name, volume)| remove_listing(context, name, volume));
+        Ok(removals.buffer_unordered(MAX_CONCURRENT_REMOVAL_COUNT).try_collect::<()>().await?)
+    }
+
+    fn record_changes(&mut self, listed: &Arc<BTreeMap<String, VolumeLocation>>, now: Duration) {
+        let previous = self.previous.replace(listed.clone());
+        let Some(previous) = previous.filter(|previous| !Arc::ptr_eq(previous, listed)) else {
+            return;
+        };
+        self.unconfirmed.retain(|name, _| listed.contains_key(name));
+        for (name, VolumeLocation { volume, .. }) in listed.iter() {
+            if previous.get(name).is_none_or(|old| old.volume != *volume) {
+                self.unconfirmed.insert(name.clone(), (*volume, now + REPORT_TIMEOUT));
+            }
+        }
+    }
+
+    /// Drops the due listings whose volume a host has reported. Returns whether a due one is left.
+    /// An earlier report proves nothing, because it may come from the backup too.
+    fn retain_unreported(&mut self, context: &Context, now: Duration) -> bool {
+        let has_due = |it: &Self| it.unconfirmed.values().any(|(_, due_time)| *due_time <= now);
+        if has_due(self) {
+            let reported = context.surveyor.state.borrow().volumes.list_reported();
+            self.unconfirmed
+                .retain(|_, (volume, due_time)| now < *due_time || !reported.contains(volume));
+        }
+        has_due(self)
+    }
+}
+
+/// Writes no tombstone, which would make a silent host delete what may be the last copy.
+async fn remove_listing(context: &Context, name: &str, volume: VolumeId) -> Result<(), StoreError> {
+    let Some(entry) = context.io.get_entry(&get_volume_key(name)).await? else { return Ok(()) };
+    if decode::<VolumeRecord>(&entry).is_none_or(|record| record.volume != volume) {
+        return Ok(());
+    }
+    tracing::warn!(name, %volume, "freeing the name of a volume that is listed again and has no replica");
+    let writes = vec![(entry.key.clone(), None)];
+    let guards = vec![Guard::Equals(entry.key, entry.value)];
+    context.committer.commit(Transaction { guards, writes }).await
+}

@@ -1,0 +1,192 @@
+//! What the store and the hosts forget of deleted volumes. No disk keeps a settled tombstone.
+
+use qvol_catalog::{records::*, *};
+use qvol_core::{Settings, VolumeId};
+
+use crate::{CONVERGENCE_TIME, cluster::*, from_secs};
+
+fn start_cluster(host_count: usize) -> Cluster {
+    let settings = Settings { max_settled_tombstone_count: 0, ..Settings::default() };
+    Cluster::with_settings(host_count, host_count, 0, settings)
+}
+
+fn count_host_tombstones(cluster: &mut Cluster) -> usize {
+    let hosts = cluster.list_running_hosts().into_iter();
+    hosts.map(|index| cluster.get_host_status(index).deleted_volumes.len()).sum()
+}
+
+fn has_stored_tombstone(cluster: &Cluster, volume: VolumeId) -> bool {
+    cluster.store.list_values(&format!("{DELETED_PREFIX}{volume}")).count() > 0
+}
+
+/// Writes the tombstones of other volumes, as version 0.2.0 did.
+fn write_tombstones(cluster: &mut Cluster, count: usize) {
+    let volumes = Vec::from_iter((0..count).map(|_| VolumeId(cluster.rng.u64(..))));
+    for volumes in volumes.chunks(MAX_OPERATION_COUNT) {
+        let to_write = |volume| (format!("{DELETED_PREFIX}{volume}"), Some(r#""job""#.to_owned()));
+        cluster.write_store(volumes.iter().map(to_write).collect());
+    }
+}
+
+/// Returns a backup that lists `disk` on hosts 0 to 2, which has since been deleted and forgotten.
+fn forget_volume(cluster: &mut Cluster) -> MemoryStore {
+    cluster.create_volume(0, "disk", &[0, 1, 2]).unwrap();
+    cluster.run_for(from_secs(30));
+    let backup = cluster.store.clone();
+    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(count_host_tombstones(cluster), 0);
+    backup
+}
+
+#[test]
+fn store_with_the_tombstones_of_132_000_volumes_keeps_the_newest() {
+    let mut cluster = start_cluster(3);
+    write_tombstones(&mut cluster, 132_000);
+    let volume = cluster.create_volume(0, "disk", &[]).unwrap().volume;
+    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.store.list_values(DELETED_PREFIX).count(), MAX_STORED_TOMBSTONE_COUNT);
+    assert!(has_stored_tombstone(&cluster, volume));
+}
+
+#[test]
+fn store_keeps_a_tombstone_for_an_absent_host_whose_peers_lose_theirs() {
+    let mut cluster = start_cluster(5);
+    let volume = cluster.create_volume(0, "disk", &[2, 3, 4]).unwrap().volume;
+    cluster.run_for(from_secs(30));
+    cluster.kill_host(4);
+    cluster.delete_volume(0, "disk", false).unwrap();
+    write_tombstones(&mut cluster, MAX_STORED_TOMBSTONE_COUNT);
+    (2..4).for_each(|index| cluster.wipe_host(index));
+    cluster.start_hosts(2..4);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert!(has_stored_tombstone(&cluster, volume));
+    cluster.start_host(4);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_held_volumes().len(), 0);
+    assert!(!has_stored_tombstone(&cluster, volume));
+    cluster.assert_converged();
+}
+
+#[test]
+fn deletion_that_the_store_has_missed_is_kept_until_it_frees_the_name() {
+    let mut cluster = start_cluster(3);
+    cluster.create_volume(0, "disk", &[]).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.store_fault = StoreFault::RejectingWrites;
+    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(count_host_tombstones(&mut cluster), 3);
+    cluster.store_fault = StoreFault::None;
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(count_host_tombstones(&mut cluster), 0);
+    cluster.assert_converged();
+}
+
+#[test]
+fn restored_store_frees_the_name_of_a_forgotten_volume() {
+    for is_unnoticed in [false, true] {
+        let mut cluster = start_cluster(5);
+        let backup = forget_volume(&mut cluster);
+        cluster.kill_hosts((0..5).filter(|_| is_unnoticed));
+        cluster.store = backup;
+        cluster.start_hosts(0..5);
+        cluster.run_for(CONVERGENCE_TIME);
+        cluster.assert_converged();
+        assert_eq!(cluster.store.list_values(DELETED_PREFIX).count(), 0);
+        cluster.create_volume(3, "disk", &[]).unwrap();
+    }
+}
+
+#[test]
+fn restored_listing_stays_while_two_hosts_are_silent_and_not_with_one() {
+    let mut cluster = start_cluster(6);
+    let backup = forget_volume(&mut cluster);
+    cluster.kill_hosts([2, 5]);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.store = backup;
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().contains_key("disk"));
+    cluster.start_host(5);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().is_empty());
+}
+
+#[test]
+fn volume_that_has_lost_every_replica_stays_listed_through_a_restore() {
+    let mut cluster = start_cluster(5);
+    cluster.create_volume(0, "disk", &[2, 3, 4]).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    let backup = cluster.store.clone();
+    cluster.create_volume(0, "other", &[]).unwrap();
+    (2..5).for_each(|index| cluster.wipe_host(index));
+    cluster.kill_hosts(0..2);
+    cluster.start_hosts(0..5);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.store = backup;
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().contains_key("disk"));
+}
+
+#[test]
+fn freeing_a_name_deletes_no_replica_of_a_silent_host() {
+    let mut cluster = start_cluster(5);
+    cluster.create_volume(0, "disk", &[2, 3, 4]).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    let record = serde_json::to_string(&cluster.list_volumes()["disk"]).unwrap();
+    cluster.kill_host(4);
+    (2..4).for_each(|index| cluster.wipe_host(index));
+    cluster.kill_hosts(0..2);
+    // No cache, and no report, has the volume when the store lists it again.
+    cluster.hosts.iter_mut().for_each(|host| host.disk.1.volumes = Default::default());
+    cluster.store = MemoryStore::default();
+    cluster.start_hosts(0..4);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.write_store(vec![(format!("{VOLUME_PREFIX}disk"), Some(record))]);
+    cluster.create_volume(0, "other", &[]).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(!cluster.list_volumes().contains_key("disk"));
+    cluster.start_host(4);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert!(cluster.list_held_volumes().contains_key("disk"));
+    assert!(cluster.list_volumes().contains_key("disk"));
+}
+
+#[test]
+fn restored_create_intent_does_not_revive_a_forgotten_volume() {
+    for is_placed in [false, true] {
+        let mut cluster = start_cluster(4);
+        let token = cluster.start_create(0, "disk", &[]);
+        cluster.wait_until_intent_recorded();
+        if is_placed {
+            cluster.wait_until_placed();
+        }
+        let backup = cluster.store.clone();
+        cluster.wait_for_result(token).unwrap();
+        cluster.delete_volume(0, "disk", false).unwrap();
+        cluster.run_for(2 * CONVERGENCE_TIME);
+        assert_eq!(count_host_tombstones(&mut cluster), 0);
+        cluster.store = backup;
+        cluster.run_for(CONVERGENCE_TIME);
+        assert_eq!(cluster.list_held_volumes().len(), 0);
+        cluster.assert_converged();
+    }
+}
+
+#[test]
+fn busy_node_reuses_a_name_whose_deletion_it_never_saw() {
+    let mut cluster = start_cluster(4);
+    cluster.run_for(from_secs(30));
+    let node = (cluster.get_leader() + 1) % 4;
+    cluster.create_volume(node, "disk", &[]).unwrap();
+    cluster.run_for(from_secs(2));
+    // This node's survey now has the volume, and never becomes idle.
+    cluster.create_volume(node, "first", &[]).unwrap();
+    let volume = cluster.list_volumes()["disk"].volume;
+    cluster.delete_volume(cluster.get_leader(), "disk", false).unwrap();
+    write_tombstones(&mut cluster, MAX_STORED_TOMBSTONE_COUNT);
+    cluster.run_for(from_secs(50));
+    assert!(!has_stored_tombstone(&cluster, volume));
+    cluster.create_volume(node, "disk", &[]).unwrap();
+}

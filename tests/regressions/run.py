@@ -22,6 +22,7 @@ import traceback
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from pathlib import Path
 
+from harness.disks import RUNTIME_DIRECTORY
 from harness.processes import cleanup_stack, run_command
 from harness.verdicts import CASES, BugShown, Skipped
 
@@ -45,6 +46,7 @@ def run_in_namespaces(case):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     run_command("ip", "link", "set", "lo", "up")
+    run_command("mount", "--mkdir=700", "-t", "tmpfs", "tmpfs", RUNTIME_DIRECTORY)
     if not case.needs_disk:
         run_command("mount", "-t", "tmpfs", "tmpfs", tempfile.gettempdir())
     try:

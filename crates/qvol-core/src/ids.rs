@@ -74,6 +74,10 @@ define_id!(
     DiskId
 );
 define_id!(
+    /// Random. Names the replicas of one disk that share the evidence of their votes.
+    CohortId
+);
+define_id!(
     /// Tells a host that has restarted from another machine that has joined under its name.
     MachineId
 );

@@ -17,7 +17,6 @@ pub mod flow;
 mod gateway;
 mod ids;
 mod incident;
-mod marker;
 mod memory_storage;
 mod metrics;
 #[cfg(test)]
@@ -32,7 +31,6 @@ mod shard;
 mod status;
 mod storage;
 mod timing;
-mod witness;
 
 pub use block::{
     BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, DISCARD_UNIT_BLOCKS,
@@ -52,11 +50,10 @@ pub use discovery::names::{NameKind, validate_chosen_name};
 pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarget};
 pub use gateway::{Event, Gateway, GatewayOptions, Role};
 pub use ids::{
-    ClusterId, CommandId, ConfigVersion, DiskId, Epoch, Incarnation, LogIndex, MAX_COUNTER,
-    MachineId, NodeId, ReplicaId, SessionId, VolumeId,
+    ClusterId, CohortId, CommandId, ConfigVersion, DiskId, Epoch, Incarnation, LogIndex,
+    MAX_COUNTER, MachineId, NodeId, ReplicaId, SessionId, VolumeId,
 };
 pub use incident::{Incident, IncidentKind};
-pub use marker::{DiskEvidence, DiskMarker, MarkerState, WalIdentity};
 pub use memory_storage::MemoryStorage;
 pub use metrics::{
     LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics, RequestMetrics, UsageTotals, VolumeUsage,
@@ -80,7 +77,6 @@ pub use protocol::replica::{
     Credit, Lease, Promise, ReplicaAddress, ReplicaReply, ReplicaReport, ReplicaRequest,
     ResyncOrder,
 };
-pub use protocol::rollbacks::RollbackEvidence;
 pub use protocol::session::{
     ClientStates, ConnectedClient, ControllerMessage, FrontendMessage, ReadKind, SessionAddress,
     SessionReport, SessionStatus, Write,
@@ -92,6 +88,12 @@ pub use protocol::writer::{
 };
 pub use selector::VolumeSelector;
 pub use settings::{ResyncLimits, Settings};
+pub use shard::rollback::{
+    config_evidence::RollbackEvidence,
+    history::{CohortHistory, DiskHistory, Stamp},
+    marker::{DiskEvidence, DiskMarker, MarkerHeader, MarkerState, WalIdentity},
+    witnesses::WitnessedStamp,
+};
 pub use shard::{ImportChunk, RecordError, Shard, ShardOptions, VersionList};
 pub use status::{
     AttachmentStatus, CertificateExpiry, ClosedListener, Counters, HostStatus, ImportState,
@@ -102,6 +104,5 @@ pub use storage::{
     DiskSpace, IMPORT_CHUNK_BYTES, ImportProgress, Priority, Progress, Query, QueryResult,
     REQUEST_COST, RecordKey, Storage, StorageError, StorageEvent, WalPosition,
 };
-pub use witness::{DiskHistory, DiskPosition};
 
 use block::{MAX_VOLUME_BLOCKS, get_covering_blocks, is_overlapping, is_valid_range};

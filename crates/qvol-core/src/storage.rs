@@ -34,7 +34,7 @@ pub type WalPosition = u64;
 pub enum RecordKey {
     /// The disk's identity and history.
     Node,
-    /// The disk positions that a peer has reported.
+    /// The stamps that a peer has reported.
     Witness(NodeId),
     /// A replica's promise and config. Losing an update of it damages that replica.
     Replica(ReplicaId),

@@ -13,7 +13,7 @@ pub(crate) const SLOW_TICK: Duration = from_millis(50);
 pub(crate) const LEASE_INTERVAL: Duration = from_millis(250);
 /// A client counts as connected until two reports of its frontend are missing.
 pub(crate) const CONNECTED_TIMEOUT: Duration = LEASE_INTERVAL.saturating_mul(3);
-/// Saving witness positions, and other work that no request waits for, repeats at this interval.
+/// Saving witnessed stamps, and other work that no request waits for, repeats at this interval.
 pub(crate) const HOUSEKEEPING_INTERVAL: Duration = LEASE_INTERVAL.saturating_mul(4);
 /// A replica that no controller has claimed for this long asks whether it is still a member.
 pub(crate) const ORPHAN_DELAY: Duration = Duration::from_secs(2);

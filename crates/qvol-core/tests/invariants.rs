@@ -189,7 +189,7 @@ fn run_takeover(
                 ReplicaReply::PreVote { is_granted: true, promised, config }
             }
             ReplicaRequest::Prepare => {
-                let (tail, disk_history, witnessed) = Default::default();
+                let (tail, cohort_history, witnessed) = Default::default();
                 let (commit_index, complete_index) = (0, 0);
                 let promise = Promise {
                     config,
@@ -197,7 +197,7 @@ fn run_takeover(
                     complete_index,
                     applied_indexes: Vec::new(),
                     tail,
-                    disk_history,
+                    cohort_history,
                     witnessed,
                     elapsed_times: None,
                 };
@@ -207,12 +207,7 @@ fn run_takeover(
                 version: config.version,
                 indexes: Vec::from_iter(Some(1..100)),
                 credit: Default::default(),
-                disk_position: DiskPosition {
-                    disk: DiskId(1),
-                    boot_number: 1,
-                    incarnation: Incarnation(1),
-                    position: 1,
-                },
+                stamp: Stamp { cohort: CohortId(1), boot_number: 1, ..Stamp::default() },
             },
             ReplicaRequest::Lease(lease) if lease.has_progress => return true,
             _ => continue,

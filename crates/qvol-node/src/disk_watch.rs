@@ -17,9 +17,12 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{DiskId, DiskPosition};
+use qvol_core::{DiskId, DiskMarker};
 
-use crate::{MarkerOptions, marker_files::get_marker_path};
+use crate::{
+    MarkerOptions,
+    marker_files::{get_marker_path, list_catalog_paths},
+};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const BLOCK_BYTES: u64 = 4096;
@@ -72,8 +75,8 @@ impl DiskWatch {
     }
 
     /// Returns whether the data directory's disk has failed, and whether the state directory's has.
-    pub fn poll_failures(&mut self, now: Duration, position: Option<DiskPosition>) -> [bool; 2] {
-        let poll_failure = |probe: &mut DiskProbe| probe.poll_failure(now, position);
+    pub fn poll_failures(&mut self, now: Duration, marker: Option<&DiskMarker>) -> [bool; 2] {
+        let poll_failure = |probe: &mut DiskProbe| probe.poll_failure(now, marker);
         self.probes.as_mut().map_or([false; 2], |probes| probes.each_mut().map(poll_failure))
     }
 
@@ -88,9 +91,8 @@ fn start_probes(options: &MarkerOptions) -> io::Result<[DiskProbe; 2]> {
     Ok([
         DiskProbe::start(move |_| vec![wal_path.clone()])?,
         DiskProbe::start(move |disk| {
-            // The marker has only one sector.
-            let entries = std::fs::read_dir(&directory).into_iter().flatten().flatten();
-            let catalog_paths = entries.map(|entry| entry.path().join(crate::CATALOG_FILE));
+            // The marker has only one block.
+            let catalog_paths = list_catalog_paths(&directory);
             [get_marker_path(&directory, disk)].into_iter().chain(catalog_paths).collect()
         })?,
     ])
@@ -101,7 +103,7 @@ struct DiskProbe {
     sender: SyncSender<DiskId>,
     has_failed: Arc<AtomicBool>,
     has_bad_sector: Arc<AtomicBool>,
-    last_position: Option<DiskPosition>,
+    last_marker: Option<DiskMarker>,
     next_probe_time: Duration,
 }
 
@@ -133,26 +135,27 @@ impl DiskProbe {
             sender,
             has_failed,
             has_bad_sector,
-            last_position: None,
+            last_marker: None,
             next_probe_time: PROBE_INTERVAL,
         })
     }
 
     /// Returns whether the disk has failed, and starts a probe if one is due. While the shard's
-    /// `position` advances, its own writes show a failure.
-    fn poll_failure(&mut self, now: Duration, position: Option<DiskPosition>) -> bool {
-        if std::mem::replace(&mut self.last_position, position) != position {
+    /// `marker` advances, its own writes show a failure.
+    fn poll_failure(&mut self, now: Duration, marker: Option<&DiskMarker>) -> bool {
+        if self.last_marker.as_ref() != marker {
+            self.last_marker = marker.cloned();
             self.next_probe_time = now + PROBE_INTERVAL;
             self.has_failed.store(false, Relaxed);
-        } else if let Some(position) = position.filter(|_| now >= self.next_probe_time) {
+        } else if let Some(marker) = marker.filter(|_| now >= self.next_probe_time) {
             self.next_probe_time = now + PROBE_INTERVAL;
-            _ = self.sender.try_send(position.disk);
+            _ = self.sender.try_send(marker.header.disk);
         }
         self.has_failed.load(Relaxed)
     }
 }
 
-fn read_block(path: &Path) -> io::Result<()> {
+pub(crate) fn read_block(path: &Path) -> io::Result<()> {
     // Write access is refused if an error has made the file system read-only.
     let flags = libc::O_DIRECT | libc::O_NOATIME;
     let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;

@@ -15,6 +15,8 @@ mod handle;
 mod host;
 mod idle_cores;
 mod marker_files;
+mod marker_format;
+mod marker_writer;
 mod options;
 mod shard_actor;
 mod shards;

@@ -23,6 +23,8 @@ pub struct Options {
 pub struct MarkerOptions {
     /// Belongs to this node alone, and is outside its data directory.
     pub directory: PathBuf,
+    /// Belongs to this node alone, and is in memory.
+    pub runtime_directory: PathBuf,
     pub wal_path: PathBuf,
 }
 

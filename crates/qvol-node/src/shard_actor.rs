@@ -16,7 +16,7 @@ use qvol_transport::{LinkEvent, LinkMetrics, Links};
 use crate::{
     disk_watch::DiskWatch,
     event_loop::{Actor, Iteration, METRICS_INTERVAL},
-    marker_files::MarkerWriter,
+    marker_writer::MarkerWriter,
 };
 
 /// What a shard's thread shares with the others, apart from messages.
@@ -94,8 +94,8 @@ impl<S: Storage> ShardActor<S> {
         if self.disk_watch.poll_moved_file() {
             return;
         }
-        if let Some((writer, position)) = self.marker_writer.zip(self.shard.get_disk_position()) {
-            writer.save_clean_stop(position);
+        if let Some((writer, marker)) = self.marker_writer.zip(self.shard.get_marker()) {
+            writer.save_clean_stop(marker.clone());
         }
     }
 
@@ -139,13 +139,13 @@ impl<S: Storage> ShardActor<S> {
         links.flush(iteration.instant);
     }
 
-    /// Returns false if the marker lacks the shard's position.
+    /// Returns false if the marker lacks a stamp.
     fn save_marker(&mut self) -> bool {
-        let position = self.shard.get_disk_position();
-        let Some((writer, position)) = self.marker_writer.as_mut().zip(position) else {
+        let Some((writer, marker)) = self.marker_writer.as_mut().zip(self.shard.get_marker())
+        else {
             return true;
         };
-        let is_saved = writer.save_position(position);
+        let is_saved = writer.save_changes(marker);
         if is_saved {
             self.shard.record_saved_marker();
         }
@@ -154,13 +154,13 @@ impl<S: Storage> ShardActor<S> {
 
     fn run_periodic_tasks(&mut self, links: &Links, now: Duration) {
         let [has_data_disk_failed, has_state_disk_failed] =
-            self.disk_watch.poll_failures(now, self.shard.get_disk_position());
+            self.disk_watch.poll_failures(now, self.shard.get_marker());
         self.shard.set_probe_failure(has_data_disk_failed);
         self.shard.set_pinned(self.disk_watch.is_pinned());
         if let Some(writer) = &mut self.marker_writer {
-            if let Some(position) = self.shard.get_disk_position() {
+            if let Some(marker) = self.shard.get_marker() {
                 let is_unreadable = self.disk_watch.take_bad_marker_sector();
-                writer.retry_failed_save(position, is_unreadable);
+                writer.retry_failed_save(marker, is_unreadable);
             }
             let state =
                 if has_state_disk_failed { MarkerState::Unwritable } else { writer.get_state() };

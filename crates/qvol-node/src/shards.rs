@@ -20,13 +20,16 @@ use crate::{
     Handle, MarkerOptions,
     disk_watch::{DiskWatch, FileCheck, FileState},
     event_loop::EventLoop,
-    marker_files::{MarkerWriter, load_evidence, read_wal_identity},
+    marker_files::{load_evidence, read_wal_identity},
+    marker_writer::MarkerWriter,
     shard_actor::{ShardActor, ShardMonitor},
 };
 
 const DISK_TOKEN: Token = Token(0);
 /// Keeps a dead disk from costing CPU and log lines, and finds a repaired one soon.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
+/// After this many failed reads, a marker with a bad sector counts as missing.
+const MAX_EVIDENCE_FAILURE_COUNT: u32 = 2;
 
 pub type ShardError = Box<dyn Error + Send + Sync>;
 
@@ -91,7 +94,14 @@ impl Shards {
         let (event_loop, waker) =
             EventLoop::new(|it, tokens| Links::for_shard(router.clone(), slot, it, tokens))?;
         let monitor = Arc::new(ShardMonitor::default());
-        let launch = ShardLaunch { slot, router, settings, marker, monitor: monitor.clone() };
+        let launch = ShardLaunch {
+            slot,
+            router,
+            settings,
+            marker,
+            evidence_failure_count: 0,
+            monitor: monitor.clone(),
+        };
         let run_shard = move || launch.run(event_loop, opener, on_start);
         let thread = thread::Builder::new().name(format!("shard-{slot}")).spawn(move || {
             // A panic is a bug and not a disk's fault, so a restart serves better than a silent shard.
@@ -157,6 +167,7 @@ struct ShardLaunch {
     router: Arc<Router>,
     settings: Settings,
     marker: Option<MarkerOptions>,
+    evidence_failure_count: u32,
     monitor: Arc<ShardMonitor>,
 }
 
@@ -201,8 +212,11 @@ impl ShardLaunch {
         actor.finish();
     }
 
-    fn read_evidence(&self) -> Result<DiskEvidence, DiskOpenError> {
-        let result = self.marker.as_ref().map_or(Ok(DiskEvidence::default()), load_evidence);
+    fn read_evidence(&mut self) -> Result<DiskEvidence, DiskOpenError> {
+        let Some(marker) = &self.marker else { return Ok(DiskEvidence::default()) };
+        let result =
+            load_evidence(marker, self.evidence_failure_count >= MAX_EVIDENCE_FAILURE_COUNT);
+        self.evidence_failure_count += u32::from(result.is_err());
         result.map_err(|error| DiskOpenError::Unavailable(error.into()))
     }
 

@@ -5,14 +5,14 @@ mod common;
 use std::{
     fs,
     os::unix::fs::symlink,
-    path::{Path, PathBuf},
+    path::Path,
     process::Command,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use common::*;
-use qvol_core::{DiskMarker, RecordKey, Storage};
+use qvol_core::{RecordKey, Storage};
 use qvol_storage::{EngineOptions, FileDisk, FileDiskOptions, MappedEngine};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
@@ -87,19 +87,57 @@ fn snapshot_of_a_running_node_is_noticed_alone_and_cannot_be_declared_exact() {
 }
 
 #[test]
-fn backup_from_a_clean_stop_is_noticed_after_a_later_start() {
+fn backup_from_a_clean_stop_is_noticed_after_a_later_write() {
     let cluster = start_cluster();
     let (directory, backup) =
         (cluster.get_node("node1").data_dir, cluster.get_directory().join("backup"));
     cluster.control_nodes("stop", &["node1"]);
     copy_files(&directory, &backup);
     cluster.control_nodes("start", &["node1"]);
-    cluster.wait_until_healthy(VOLUME);
+    cluster.control_nodes("kill", &["node3"]);
+    run_qemu_io(&cluster.get_uri("node1", VOLUME), &["write -P 3 0 4k"]);
     cluster.control_nodes("kill", &NODES);
 
     copy_files(&backup, &directory);
+    cluster.remove_runtime_marker("node1");
     cluster.control_nodes("start", &["node1"]);
     assert_eq!(list_lost_nodes(&cluster), ["node1"]);
+}
+
+#[test]
+fn backup_from_before_a_start_without_a_vote_keeps_voting() {
+    let cluster = start_cluster();
+    let (directory, backup) =
+        (cluster.get_node("node1").data_dir, cluster.get_directory().join("backup"));
+    cluster.control_nodes("stop", &NODES);
+    copy_files(&directory, &backup);
+    cluster.control_nodes("start", &["node1"]);
+    cluster.control_nodes("kill", &["node1"]);
+
+    copy_files(&backup, &directory);
+    cluster.control_nodes("start", &NODES);
+    assert_serves_without_doubt(&cluster);
+}
+
+#[test]
+fn runtime_marker_returns_after_its_removal_and_shows_a_restore_of_both_directories() {
+    let cluster = start_cluster();
+    let directory = cluster.get_node("node1").data_dir;
+    let (marker_path, backup) =
+        (cluster.find_marker_path("node1"), cluster.get_directory().join("backup"));
+    cluster.control_nodes("pause", &["node1"]);
+    copy_files(&directory, &backup);
+    let old_marker = fs::read(&marker_path).unwrap();
+    cluster.remove_runtime_marker("node1");
+    cluster.control_nodes("resume", &["node1"]);
+    cluster.control_nodes("kill", &["node3"]);
+    run_qemu_io(&cluster.get_uri("node1", VOLUME), &["write -P 3 0 4k", "sleep 500"]);
+    cluster.control_nodes("kill", &NODES);
+
+    copy_files(&backup, &directory);
+    fs::write(marker_path, old_marker).unwrap();
+    cluster.control_nodes("start", &["node1"]);
+    assert_contains(&cluster.get_node("node1").read_log(), "lacks writes that its marker saw");
 }
 
 /// A state directory that was restored too, or has been read-only since, has such a marker.
@@ -122,6 +160,7 @@ fn clean_stop_of_an_earlier_start_does_not_make_a_backup_exact() {
     fs::remove_dir_all(&directory).unwrap();
     fs::rename(&backup, &directory).unwrap();
     copy_files(&old_state, &state);
+    cluster.remove_runtime_marker("node1");
     cluster.control_nodes("start", &["node1"]);
     assert_eq!(list_lost_nodes(&cluster), ["node1"]);
 }
@@ -197,12 +236,6 @@ fn start_on_a_copy_disqualifies_the_original_only_if_the_copy_is_declared_exact(
     assert_eq!(list_lost_nodes(&cluster), ["node1"]);
 }
 
-fn find_marker_path(cluster: &TestCluster, node: &str) -> PathBuf {
-    let entries = fs::read_dir(cluster.get_directory().join("state").join(node)).unwrap();
-    let mut paths = entries.map(|entry| entry.unwrap().path());
-    paths.find(|path| path.extension().is_some_and(|it| it == "marker")).unwrap()
-}
-
 /// Starts `node` without waiting for its disk. Only that process sees the effect of `mount_command`.
 fn spawn_with_mount(cluster: &TestCluster, node: &str, mount_command: &str) -> TestProcess {
     let mut node_command = cluster.build_command(&["node", "--credentials"]);
@@ -220,8 +253,8 @@ fn missing_marker_causes_doubt_until_the_directory_is_declared_exact() {
     let cluster = start_cluster();
     assert_contains(&cluster.run(&["status"]), "3 with `state_directory` on the data disk");
     cluster.control_nodes("stop", &NODES);
-    fs::remove_file(find_marker_path(&cluster, "node1")).unwrap();
-    fs::write(find_marker_path(&cluster, "node2"), "damaged").unwrap();
+    fs::remove_file(cluster.find_marker_path("node1")).unwrap();
+    fs::write(cluster.find_marker_path("node2"), "damaged").unwrap();
     cluster.control_nodes("start", &NODES);
     assert_eq!(list_lost_nodes(&cluster), ["node1", "node2"]);
 
@@ -234,7 +267,7 @@ fn unreadable_marker_or_cluster_id_keeps_the_disk_closed_until_it_is_read() {
     let cluster = start_cluster();
     cluster.control_nodes("kill", &["node1"]);
     let node = cluster.get_node("node1");
-    for path in [find_marker_path(&cluster, "node1"), node.data_dir.join("cluster-id")] {
+    for path in [cluster.find_marker_path("node1"), node.data_dir.join("cluster-id")] {
         let saved_path = cluster.get_directory().join("saved");
         fs::rename(&path, &saved_path).unwrap();
         // A read at offset 0 fails with EIO.
@@ -278,12 +311,12 @@ fn node_acknowledges_nothing_while_its_marker_is_unwritable() {
 fn marker_advances_before_each_write_is_acknowledged() {
     let cluster = start_cluster();
     cluster.control_nodes("kill", &["node3"]);
-    let marker_path = find_marker_path(&cluster, "node2");
+    let marker_path = cluster.find_marker_path("node2");
     let script = format!(
         "for index in range(20):
-            marker = open({marker_path:?}).read()
+            marker = open({marker_path:?}, 'rb').read()
             h.pwrite(b'x' * 4096, 0)
-            assert open({marker_path:?}).read() != marker, index"
+            assert open({marker_path:?}, 'rb').read() != marker, index"
     );
     let uri = cluster.get_uri("node1", VOLUME);
     run_command(Command::new("/usr/bin/python3").args(["-m", "nbd", "-u", &uri, "-c", &script]));
@@ -326,20 +359,40 @@ fn undecodable_record_stops_the_node_and_changes_nothing() {
     assert_serves_without_doubt(&cluster);
 }
 
+/// Returns what is left of the first record that `is_selected`.
+fn remove_record_fields(
+    directory: &Path,
+    is_selected: fn(RecordKey) -> bool,
+    names: &[&str],
+) -> serde_json::Value {
+    let record = replace_record(directory, is_selected, Bytes::new());
+    let mut record: serde_json::Value = serde_json::from_slice(&record).unwrap();
+    for name in names {
+        record.as_object_mut().unwrap().remove(*name).unwrap();
+    }
+    replace_record(directory, is_selected, record.to_string().into());
+    record
+}
+
 #[test]
 fn second_upgrade_after_an_undone_one_can_be_declared_exact() {
     let cluster = start_cluster();
     cluster.control_nodes("stop", &NODES);
     // Version 0.1.0 has made the last start, and the marker is of an earlier one that was undone.
-    let (directory, is_node) = (cluster.get_node("node1").data_dir, |key| key == RecordKey::Node);
-    let record = replace_record(&directory, is_node, Bytes::new());
-    let mut record: serde_json::Value = serde_json::from_slice(&record).unwrap();
-    record["wal_identity"].take();
-    replace_record(&directory, is_node, record.to_string().into());
-    let path = find_marker_path(&cluster, "node1");
-    let mut marker: DiskMarker = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    marker.position.boot_number -= 1;
-    fs::write(path, serde_json::to_vec(&marker).unwrap()).unwrap();
+    let directory = cluster.get_node("node1").data_dir;
+    let is_replica = |key| matches!(key, RecordKey::Replica(_));
+    remove_record_fields(&directory, is_replica, &["cohort"]);
+    let is_node = |key| key == RecordKey::Node;
+    let history =
+        remove_record_fields(&directory, is_node, &["wal_identity", "cohorts"])["history"].take();
+    let boot_number =
+        history["boots"].as_array().unwrap().last().unwrap()["number"].as_u64().unwrap();
+    let position = serde_json::json!({
+        "disk": history["id"], "boot_number": boot_number - 1, "incarnation": "1", "position": 0
+    });
+    let marker = serde_json::json!({"position": position, "is_clean_stop": true});
+    cluster.remove_runtime_marker("node1");
+    fs::write(cluster.find_marker_path("node1"), marker.to_string()).unwrap();
 
     for action in ["start", "kill", "start"] {
         cluster.control_nodes(action, &["node1"]);

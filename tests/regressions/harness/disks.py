@@ -15,6 +15,8 @@ MKFS_COMMANDS = {
     "ext4": "mkfs.ext4 -q -F -b 4096 -m 0 -O ^fast_commit -E lazy_itable_init=0,lazy_journal_init=0",
     "xfs": "mkfs.xfs -q -f",
 }
+# The default of `runtime_directory`.
+RUNTIME_DIRECTORY = Path(f"/dev/shm/qvol-{os.geteuid()}")
 VOLATILE_DISK = {"size": 400 * MIB, "is_volatile": True}
 XFS_DISK = {"size": 400 * MIB, "file_system": "xfs"}
 
@@ -178,9 +180,21 @@ def take_snapshot(*directories):
     return copies
 
 
-def revert_snapshot(copies):
-    """Keeps the inodes, as the revert of a machine's snapshot does."""
+def remove_runtime_markers(state_directory):
+    """Does what a reboot does to the runtime directory of the node with `state_directory`."""
+    for marker_path in state_directory.rglob("*.marker"):
+        for path in RUNTIME_DIRECTORY.glob(f"*/{marker_path.name}"):
+            path.unlink()
+
+
+def revert_snapshot(copies, reboots=True):
+    """Keeps the inodes, as the revert of a machine's snapshot does.
+
+    If `copies` has a state directory, its machine also reboots, unless `reboots` is false.
+    """
     for directory, copy in copies.items():
+        if reboots:
+            remove_runtime_markers(directory)
         for path in list(directory.rglob("*")):
             if path.is_file() and not (copy / path.relative_to(directory)).exists():
                 path.unlink()

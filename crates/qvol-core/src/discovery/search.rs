@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     HostInfo, Message, NodeId, VolumeId, VolumeLocation, compute_name_hash,
     discovery::directory::{Directory, hash_pair},
+    shard::rollback::history::DiskRestart,
     timing::from_millis,
-    witness::DiskRestart,
 };
 
 /// The mean number of neighbors. With half of the fleet down, one host in 3,000 has none left.

@@ -83,10 +83,11 @@ impl Gateway {
                 match target {
                     SearchTarget::Name(_) => {}
                     SearchTarget::Witnesses(restart) => {
-                        let positions = self.witnesses.get(broadcast.origin);
-                        if positions.iter().any(|position| restart.is_contradicted_by(position)) {
+                        let stamps = self.witnesses.get(broadcast.origin);
+                        let mut own = stamps.iter().filter(|it| it.slot == restart.slot);
+                        if own.any(|it| restart.is_contradicted_by(&it.stamp)) {
                             let shard = crate::Endpoint::shard(broadcast.origin, restart.slot);
-                            send_evidence(&mut self.context, shard, positions.to_vec());
+                            send_evidence(&mut self.context, shard, stamps.to_vec());
                         }
                     }
                     SearchTarget::Volume(volume) => _ = volumes.insert(volume),

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
-    ConfigVersion, DiskPosition, Endpoint, Entry, Epoch, Location, LogIndex, Member, Message,
-    NodeId, Promise, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, VolumeConfig,
-    WitnessReport,
+    ConfigVersion, Endpoint, Entry, Epoch, Location, LogIndex, Member, Message, NodeId, Promise,
+    ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, VolumeConfig, WitnessReport,
+    WitnessedStamp,
     context::{Context, Timer},
     flow::Backoff,
     incident::check_invariant,
@@ -136,7 +136,7 @@ impl Candidate {
         from: Endpoint,
         address: ReplicaAddress,
         reply: ReplicaReply,
-        witnessed: &[DiskPosition],
+        witnessed: &[WitnessedStamp],
     ) -> Option<Takeover> {
         match (reply, &mut self.phase) {
             (
@@ -153,10 +153,7 @@ impl Candidate {
                 self.start_prepare_if_granted(context);
             }
             (ReplicaReply::Promise(promise), Phase::Prepare { promises, .. }) => {
-                if witnessed
-                    .iter()
-                    .any(|position| promise.disk_history.is_contradicted_by(position))
-                {
+                if witnessed.iter().any(|it| promise.cohort_history.is_contradicted_by(&it.stamp)) {
                     send_evidence(context, from, witnessed.to_vec());
                     return None;
                 }
@@ -216,15 +213,15 @@ impl Candidate {
     /// Drops each promise that comes from a disk which another member saw in a later state.
     fn drop_contradicted_promises(&mut self, context: &mut Context) {
         let Phase::Prepare { promises, .. } = &mut self.phase else { return };
-        let witnessed: Vec<(NodeId, DiskPosition)> =
+        let witnessed: Vec<(NodeId, WitnessedStamp)> =
             promises.values().flat_map(|(_, promise)| promise.witnessed.iter().copied()).collect();
         promises.retain(|_, (node, promise)| {
-            let evidence: Vec<DiskPosition> = witnessed
+            let evidence: Vec<WitnessedStamp> = witnessed
                 .iter()
                 .filter(|(subject, at)| {
-                    *subject == node.node && promise.disk_history.is_contradicted_by(at)
+                    *subject == node.node && promise.cohort_history.is_contradicted_by(&at.stamp)
                 })
-                .map(|(_, position)| *position)
+                .map(|(_, stamp)| *stamp)
                 .collect();
             let is_valid = evidence.is_empty();
             if !is_valid {
@@ -370,9 +367,9 @@ impl<'a> EntryCopies<'a> {
     }
 }
 
-/// Lets `shard` check `positions` itself, since it may not reach the host that witnessed them.
-pub(super) fn send_evidence(context: &mut Context, shard: Endpoint, positions: Vec<DiskPosition>) {
-    context.send(shard, Message::WitnessReport(WitnessReport { positions, ..Default::default() }));
+/// Lets `shard` check `stamps` itself, since it may not reach the host that witnessed them.
+pub(super) fn send_evidence(context: &mut Context, shard: Endpoint, stamps: Vec<WitnessedStamp>) {
+    context.send(shard, Message::WitnessReport(WitnessReport { stamps, ..Default::default() }));
 }
 
 #[cfg(test)]

@@ -53,11 +53,8 @@ impl Gateway {
             }
             _ if !is_host => {}
 
-            Message::ToReplica(..) | Message::GatewayUpdate(_) => {}
+            Message::ToReplica(..) | Message::GatewayUpdate(_) | Message::WitnessReport(_) => {}
             Message::CheckReplicas(_) | Message::ReplicasAbsent(_) => {}
-            Message::WitnessReport(report) => {
-                report.positions.into_iter().for_each(|it| self.witnesses.record(from, it, false));
-            }
             Message::ShardUpdate(update) => {
                 if let Some(slot) = local_slot {
                     self.handle_shard_update(slot, *update);
@@ -122,10 +119,10 @@ impl Gateway {
     ) {
         let context = &mut self.context;
         let volume = address.volume;
-        if let ReplicaReply::Ack { disk_position, .. } = &reply
+        if let ReplicaReply::Ack { stamp, .. } = &reply
             && from != context.id
         {
-            self.witnesses.record(from, *disk_position, false);
+            self.witnesses.record_stamp(from, crate::WitnessedStamp { slot, stamp: *stamp });
         }
         if let Some(controller) = self
             .controllers

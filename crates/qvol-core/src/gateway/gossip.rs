@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use super::Gateway;
 use crate::{
-    CatalogCopy, DiskPosition, Endpoint, Heartbeat, Message, NodeId, WitnessReport,
+    CatalogCopy, Endpoint, Heartbeat, Message, NodeId, Stamp, WitnessReport,
     timing::{IDLE_LEASE_INTERVAL, IDLE_LEASE_ROUNDS, LEASE_INTERVAL},
 };
 
@@ -28,8 +28,8 @@ pub(super) struct Gossip {
     random_host_asked_at: Duration,
     /// How many hosts a frontend knew when it last contacted all of them.
     contacted_host_count: usize,
-    /// The disk positions and host digest that heartbeats carry, and when either last changed.
-    state: (Vec<Option<DiskPosition>>, u64),
+    /// The stamps and host digest that heartbeats carry, and when either last changed.
+    state: (Vec<Stamp>, u64),
     state_changed_at: Duration,
 }
 
@@ -52,8 +52,8 @@ impl Gateway {
             .collect();
         peers.remove(&context.id);
         context.peers.set_nodes(&peers, context.now);
-        let positions = self.shards.list_disks().map(|(_, disk)| disk.position).collect();
-        let state = (positions, context.directory.get_host_digest());
+        let stamps = self.shards.list_disks().flat_map(|(_, disk)| &disk.stamps).copied().collect();
+        let state = (stamps, context.directory.get_host_digest());
         if self.gossip.state != state {
             (self.gossip.state, self.gossip.state_changed_at) = (state, context.now);
         }
@@ -114,12 +114,6 @@ impl Gateway {
             free_bytes: running_disks.map(|(_, disk)| disk.space.free_bytes).sum(),
         };
         context.peers.record_sent_heartbeat(node, may_skip_next);
-        let disks = self.shards.list_disks();
-        let positions = Vec::from_iter(disks.flat_map(|(_, disk)| &disk.former_positions).copied());
-        if !positions.is_empty() {
-            let report = WitnessReport { positions, ..WitnessReport::default() };
-            context.send(node, Message::WitnessReport(report));
-        }
         context.send(node, Message::Heartbeat(Box::new(heartbeat)));
     }
 
@@ -166,25 +160,19 @@ impl Gateway {
             context.directory.merge_host(from, host);
         }
         for disk in &heartbeat.disks {
-            // A copy of the disk has run since. Unreported, that would disqualify the replicas at the next
+            // A copy of the disk has voted since. Unreported, that would disqualify the replicas at the next
             // start, when a majority may need them.
-            let has_later_boot = disk.position.is_some_and(|own| {
-                self.witnesses
-                    .get(from)
-                    .iter()
-                    .any(|it| it.disk == own.disk && it.boot_number > own.boot_number)
-            });
+            let has_later_boot =
+                disk.stamps.iter().any(|it| self.witnesses.has_later_boot(from, it));
             if !disk.is_checked || has_later_boot {
                 let report = WitnessReport {
                     incarnation: Some(disk.incarnation),
-                    positions: self.witnesses.get(from).to_vec(),
+                    stamps: self.witnesses.get(from).to_vec(),
                     unopened_slots: self.shards.list_unopened_slots().collect(),
                 };
                 context.send(Endpoint::shard(from, disk.slot), Message::WitnessReport(report));
             }
-            if let Some(position) = disk.position {
-                self.witnesses.record(from, position, disk.is_checked);
-            }
+            self.witnesses.record_heartbeat(from, disk.slot, &disk.stamps, disk.is_checked);
         }
         // A leftover replica names hosts that no longer share a volume with its own.
         if heartbeat.is_to_peer && !context.peers.contains(from) {

@@ -174,7 +174,7 @@ impl LocalShards {
         self.by_slot.keys().copied()
     }
 
-    /// Until this is empty, the gateway cannot say that its host lacks a replica or a witness position.
+    /// Until this is empty, the gateway cannot say that its host lacks a replica or a witnessed stamp.
     pub fn list_unopened_slots(&self) -> impl Iterator<Item = Slot> {
         self.by_slot.iter().filter(|(_, view)| view.is_none()).map(|(slot, _)| *slot)
     }
@@ -212,11 +212,11 @@ impl LocalShards {
 
     /// Returns what a heartbeat to `peer` says about each open disk.
     pub fn list_heartbeats(&self, peer: NodeId) -> Vec<DiskHeartbeat> {
-        let to_heartbeat = |(slot, view): (Slot, &ShardView)| DiskHeartbeat {
-            slot,
-            incarnation: view.incarnation,
-            position: view.disk.position,
-            is_checked: view.checked_witnesses.contains(&peer),
+        let to_heartbeat = |(slot, view): (Slot, &ShardView)| {
+            let is_checked = view.checked_witnesses.contains(&peer);
+            let constant_stamps = view.disk.constant_stamps.iter().filter(|_| !is_checked);
+            let stamps = view.disk.stamps.iter().chain(constant_stamps).copied().collect();
+            DiskHeartbeat { slot, incarnation: view.incarnation, stamps, is_checked }
         };
         self.list_views().map(to_heartbeat).collect()
     }

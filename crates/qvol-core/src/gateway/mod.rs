@@ -39,7 +39,7 @@ use crate::{
     clock::Clock,
     context::Context,
     discovery::{directory::Directory, search::BroadcastGraph},
-    witness::Witnesses,
+    shard::rollback::witnesses::Witnesses,
 };
 
 #[derive(Clone, Debug)]

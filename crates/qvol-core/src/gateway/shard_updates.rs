@@ -2,8 +2,8 @@
 
 use super::Gateway;
 use crate::{
-    DiskPosition, Endpoint, GatewayUpdate, HostCall, Location, Message, NodeId, ShardUpdate, Slot,
-    VolumeConfig, VolumeLocation, timing::ORPHAN_DELAY,
+    Endpoint, GatewayUpdate, HostCall, Location, Message, NodeId, ShardUpdate, Slot, VolumeConfig,
+    VolumeLocation, WitnessedStamp, timing::ORPHAN_DELAY,
 };
 
 impl Gateway {
@@ -26,8 +26,8 @@ impl Gateway {
         context.is_restarted |= was_opening && self.shards.get_configs().next().is_some();
         self.lookups.is_dirty |= was_opening;
         update.incidents.into_iter().for_each(|incident| context.incidents.insert(incident));
-        for (node, positions) in update.witnesses {
-            positions.into_iter().for_each(|it| self.witnesses.record(node, it, false));
+        for (node, stamps) in update.witnesses {
+            stamps.into_iter().for_each(|it| self.witnesses.record_stamp(node, it));
         }
         if update.sequence == 0 {
             self.send_gateway_update(slot, self.witnesses.list_by_node());
@@ -50,7 +50,7 @@ impl Gateway {
         self.context.commit_times.clear();
     }
 
-    fn send_gateway_update(&mut self, slot: Slot, witnesses: Vec<(NodeId, Vec<DiskPosition>)>) {
+    fn send_gateway_update(&mut self, slot: Slot, witnesses: Vec<(NodeId, Vec<WitnessedStamp>)>) {
         let context = &mut self.context;
         let update = GatewayUpdate {
             shard_incarnation: self.shards.get_incarnation(slot),

@@ -66,7 +66,7 @@ impl Host {
         let mut shard = Shard::new(options, MemoryStorage::default()).unwrap();
         let call = HostCall::CreateReplica { volume: VOLUME, required_bytes: 0 };
         let Reply::Replica(member) = call_shard(&mut shard, call) else { panic!("no replica") };
-        let incarnation = shard.get_disk_position().map(|position| position.incarnation);
+        let incarnation = Some(shard.get_incarnation());
         for peer in 0..20 {
             let report = WitnessReport { incarnation, ..WitnessReport::default() };
             shard.handle_message(NodeId(peer).into(), Message::WitnessReport(report));

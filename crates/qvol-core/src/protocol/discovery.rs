@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskPosition, HostInfo, Incarnation, Slot, VolumeConfig};
+use crate::{HostInfo, Incarnation, Slot, Stamp, VolumeConfig, WitnessedStamp};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -20,25 +20,24 @@ pub struct Heartbeat {
     pub may_skip_next: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiskHeartbeat {
     pub slot: Slot,
     /// Of the shard.
     pub incarnation: Incarnation,
-    pub position: Option<DiskPosition>,
+    /// Those of constant cohorts without replicas are left out once `is_checked`.
+    pub stamps: Vec<Stamp>,
     /// The shard has checked the receiver's complete [`WitnessReport`]. Otherwise it asks for one.
     pub is_checked: bool,
 }
 
-/// The positions of the receiving host's disks, as the sending host saw them.
-///
-/// One that is addressed to a gateway has positions of the sender's own disks, for it to witness.
+/// The stamps of the receiving host's disks, as the sending host saw them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WitnessReport {
     /// Of the [`DiskHeartbeat`] that this answers.
     pub incarnation: Option<Incarnation>,
-    pub positions: Vec<DiskPosition>,
-    /// The sender's disks that are not open, and may hold more positions. Without any, the report is
+    pub stamps: Vec<WitnessedStamp>,
+    /// The sender's disks that are not open, and may hold more stamps. Without any, the report is
     /// complete.
     pub unopened_slots: Vec<Slot>,
 }

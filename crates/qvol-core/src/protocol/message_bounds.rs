@@ -24,7 +24,7 @@ impl Message {
                 return answer.states.len() <= MAX_CLIENT_COUNT;
             }
             Self::WitnessReport(report) => {
-                report.positions.iter().map(|position| position.boot_number).fold(0, u64::max)
+                report.stamps.iter().map(|it| it.stamp.boot_number).fold(0, u64::max)
             }
             Self::TakeOver(config) => get_max_config_counter(config),
             Self::NameFound(NameAnswer { locations, .. }) => locations

@@ -10,7 +10,6 @@ pub(crate) mod limits;
 pub(crate) mod message;
 mod message_bounds;
 pub(crate) mod replica;
-pub(crate) mod rollbacks;
 pub(crate) mod session;
 pub(crate) mod updates;
 pub(crate) mod writer;

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::elapsed::ElapsedTimes;
 use crate::{
-    BlockRun, ConfigVersion, DiskHistory, DiskPosition, Entry, Epoch, LogIndex, Member, NodeId,
-    Query, QueryResult, ReplicaId, VersionList, VolumeConfig, VolumeId,
+    BlockRun, CohortHistory, ConfigVersion, Entry, Epoch, LogIndex, Member, NodeId, Query,
+    QueryResult, ReplicaId, Stamp, VersionList, VolumeConfig, VolumeId, WitnessedStamp,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -130,7 +130,7 @@ pub enum ReplicaReply {
     Ack {
         version: ConfigVersion,
         indexes: Vec<Range<LogIndex>>,
-        disk_position: DiskPosition,
+        stamp: Stamp,
         credit: Credit,
     },
     Report(ReplicaReport),
@@ -192,9 +192,9 @@ pub struct Promise {
     /// See [`crate::Progress::applied`].
     pub applied_indexes: Vec<Range<LogIndex>>,
     pub tail: Vec<Entry>,
-    pub disk_history: DiskHistory,
+    pub cohort_history: CohortHistory,
     /// What the promising host has seen of the other members' disks.
-    pub witnessed: Vec<(NodeId, DiskPosition)>,
+    pub witnessed: Vec<(NodeId, WitnessedStamp)>,
     /// The age of the last lease that reported progress, and that lease's times.
     pub elapsed_times: Option<(Duration, ElapsedTimes)>,
 }

@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
-    Counters, DiskPosition, DiskSpace, HostInfo, Incarnation, Incident, MarkerState, NodeId,
-    ReplicaId, ReplicaStatus, ResyncLimits, TombstoneCounts, VolumeConfig, VolumeId,
+    Counters, DiskSpace, HostInfo, Incarnation, Incident, MarkerState, NodeId, ReplicaId,
+    ReplicaStatus, ResyncLimits, Stamp, TombstoneCounts, VolumeConfig, VolumeId, WitnessedStamp,
 };
 
 /// What has changed in a shard since its previous update. It is sent at least once in each lease
@@ -29,10 +29,10 @@ pub struct ShardUpdate {
     /// May be a lease interval late.
     pub(crate) tombstone_counts: TombstoneCounts,
     pub(crate) incidents: Vec<Incident>,
-    /// The witness positions on the disk. Only in the whole state.
-    pub(crate) witnesses: Vec<(NodeId, Vec<DiskPosition>)>,
-    /// Peers whose complete witness report the shard has checked. They drop their evidence when they
-    /// see `disk.position` too, so that must never be older than the check.
+    /// The witness stamps on the disk. Only in the whole state.
+    pub(crate) witnesses: Vec<(NodeId, Vec<WitnessedStamp>)>,
+    /// Peers whose complete witness report the shard has checked. They then drop superseded stamps,
+    /// so the verdict must be durable.
     pub(crate) checked_witnesses: Vec<NodeId>,
     /// Peers whose witness report the shard waits for.
     pub(crate) witness_requests: Vec<NodeId>,
@@ -74,10 +74,10 @@ impl ShardUpdate {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct DiskSummary {
     pub boot_number: u64,
-    /// `None` until this boot is durable, and a quorum may have relied on it.
-    pub position: Option<DiskPosition>,
-    /// The last marked position under each id that the disk no longer publishes.
-    pub former_positions: Vec<DiskPosition>,
+    /// Of the cohorts that have replicas, or whose stamps have changed in this boot.
+    pub stamps: Vec<Stamp>,
+    /// Of the other cohorts.
+    pub constant_stamps: Vec<Stamp>,
     pub space: DiskSpace,
     pub marker: MarkerState,
     pub is_draining: bool,
@@ -109,14 +109,14 @@ pub(crate) struct TombstoneSummary {
 /// What a shard needs of its gateway's state.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct GatewayUpdate {
-    /// Of the shard whose stored positions `witnesses` includes. `None` asks for the whole state.
+    /// Of the shard whose stored stamps `witnesses` includes. `None` asks for the whole state.
     pub(crate) shard_incarnation: Option<Incarnation>,
     /// For the names in messages to the operator.
     pub(crate) hosts: Arc<BTreeMap<NodeId, HostInfo>>,
     /// The volumes with a violated invariant.
     pub(crate) stopped_volumes: Vec<VolumeId>,
-    /// The shard stores these in place of its positions of the same peers.
-    pub(crate) witnesses: Vec<(NodeId, Vec<DiskPosition>)>,
+    /// The shard stores these in place of its stamps of the same peers.
+    pub(crate) witnesses: Vec<(NodeId, Vec<WitnessedStamp>)>,
     /// How long ago each recent write of the gateway's controllers started, and was committed.
     pub(crate) commit_ages: Vec<[Duration; 2]>,
     /// See [`crate::Gateway::is_overloaded`].

@@ -178,7 +178,11 @@ impl Replica {
                 if (epoch, sent_count) == (promised, self.large_promise_count)
                     && let Some(message) = self.build_promise(context, disk, address)
                 {
-                    disk.run_after_sync(context, AfterSync::Send { to: from, message });
+                    disk.run_after_vote(
+                        context,
+                        self.record.cohort,
+                        AfterSync::Send { to: from, message },
+                    );
                 }
             }
             // The controller does without this replica, and replaces it if it has a majority.
@@ -252,7 +256,8 @@ impl Replica {
         let Some(config) = &self.record.config else { return };
         let indexes = std::mem::take(&mut self.unacknowledged);
         let address = self.get_address();
-        disk.run_after_sync(context, AfterSync::Ack { address, version: config.version, indexes });
+        let action = AfterSync::Ack { address, version: config.version, indexes };
+        disk.run_after_vote(context, self.record.cohort, action);
     }
 
     fn raise_promise(
@@ -299,9 +304,13 @@ impl Replica {
         // Only a fresh promise gets a grace period, so a stuck candidate cannot block the others.
         if is_fresh {
             let action = AfterSync::Promise { replica: self.id, to: from, message };
-            self.lease.set_promise_pending(disk.run_after_sync(context, action));
+            self.lease.set_promise_pending(disk.run_after_vote(
+                context,
+                self.record.cohort,
+                action,
+            ));
         } else {
-            disk.run_after_sync(context, AfterSync::Send { to: from, message });
+            disk.run_after_vote(context, self.record.cohort, AfterSync::Send { to: from, message });
         }
     }
 
@@ -316,7 +325,8 @@ impl Replica {
         let witnessed = config
             .get_members()
             .flat_map(|member| {
-                disk.witnesses.get(member.node).iter().map(move |at| (member.node, *at))
+                let stamps = disk.witnesses.get(member.node).iter();
+                stamps.filter(move |it| it.slot == member.slot).map(move |it| (member.node, *it))
             })
             .collect();
         let promise = Promise {
@@ -327,7 +337,7 @@ impl Replica {
                 .flat_map(|progress| progress.applied.iter().cloned())
                 .collect(),
             tail: disk.storage.get_tail(self.id),
-            disk_history: disk.record.history.get_suffix(self.record.boot_number),
+            cohort_history: disk.record.history.build_cohort_history(self.record.cohort),
             witnessed,
             elapsed_times: self.lease.get_elapsed_times(context),
         };
@@ -528,8 +538,9 @@ impl Replica {
             && report.complete_index > self.durable_complete_index
         {
             let index = report.complete_index;
-            disk.run_after_sync(
+            disk.run_after_vote(
                 context,
+                self.record.cohort,
                 AfterSync::MarkDurablyComplete { replica: self.id, index },
             );
         }

@@ -8,10 +8,10 @@ use super::{
     calls::Calls,
     context::{Context, LatencyKind, LatencySample},
     publisher::Publisher,
-    rollback::rollback_check::{RollbackCheck, check_positions},
+    rollback::witness_check::{RollbackCheck, check_witnessed_stamps},
 };
 use crate::{
-    Channel, DiskEvidence, DiskPosition, Endpoint, GatewayUpdate, Incident, MarkerState, Message,
+    Channel, DiskEvidence, DiskMarker, Endpoint, GatewayUpdate, Incident, MarkerState, Message,
     NodeId, RecordError, ReplicaReply, Reply, Settings, ShardUpdate, Slot, Storage,
     clock::Clock,
     timing::{HOUSEKEEPING_INTERVAL, get_tick_interval},
@@ -118,9 +118,6 @@ impl<S: Storage> Shard<S> {
             Message::ToReplica(address, request)
                 if self.rollback_check.is_open_to(context, from) =>
             {
-                if let Some(replica) = replicas.get(&address.replica) {
-                    self.rollback_check.record_request(context, from.node, replica);
-                }
                 self.set.admit_request(context, from, address, request);
             }
             Message::ToReplica(..) => self.rollback_check.hold_request(context, from, message),
@@ -136,7 +133,7 @@ impl<S: Storage> Shard<S> {
                 self.set.handle_scan_reply(context, address, reply);
             }
             Message::WitnessReport(report) => {
-                check_positions(context, disk, replicas, scrubber, from.node, &report.positions);
+                check_witnessed_stamps(context, disk, replicas, from.node, &report.stamps);
                 self.rollback_check.record_report(context, from.node, report);
                 self.release_requests();
             }
@@ -211,10 +208,10 @@ impl<S: Storage> Shard<S> {
         replica.map(|replica| replica.get_weight()).unwrap_or_default()
     }
 
-    /// Returns the position for a [`crate::DiskMarker`], once this start is durable. The caller must
-    /// save it before it sends a reply, and durably whenever its `boot_number` is new.
-    pub fn get_disk_position(&self) -> Option<DiskPosition> {
-        self.set.disk.get_published_position()
+    /// Returns the marker, once this start is durable. The caller must save it before it sends a reply,
+    /// and durably if [`DiskMarker::needs_sync_since`] the last save.
+    pub fn get_marker(&self) -> Option<&DiskMarker> {
+        self.set.disk.get_marker()
     }
 
     /// Follows a save of the marker. From then on, a start without one causes doubt.
@@ -330,10 +327,10 @@ impl<S: Storage> Shard<S> {
             context.latency_samples.push(LatencySample { kind, started_at, completed_at });
         }
         if update.shard_incarnation == Some(context.incarnation) {
-            for (node, positions) in update.witnesses {
-                self.set.disk.witnesses.replace(node, positions);
+            for (node, stamps) in update.witnesses {
+                self.set.disk.witnesses.replace(node, stamps);
             }
-            // Only these positions tell an acknowledged write in a tail from an unacknowledged one.
+            // Only these stamps tell an acknowledged write in a tail from an unacknowledged one.
             if has_commits {
                 self.set.disk.save_witnesses(context.now);
             }
@@ -345,6 +342,10 @@ impl<S: Storage> Shard<S> {
 
 #[cfg(test)]
 impl Shard<crate::MemoryStorage> {
+    pub(crate) fn get_incarnation(&self) -> crate::Incarnation {
+        self.context.incarnation
+    }
+
     /// Returns the status of the only replica, and whether a newer config contradicts it.
     pub(crate) fn inspect_replica(&self) -> (crate::ReplicaStatus, bool) {
         assert_eq!(self.list_incidents(), []);
@@ -354,7 +355,7 @@ impl Shard<crate::MemoryStorage> {
         (summary.status, replica.doubt.is_contradicted())
     }
 
-    /// Hashes what can influence a reply, and not the WAL positions, tokens or jitter.
+    /// Hashes what can influence a reply, and not the WAL stamps, tokens or jitter.
     pub(crate) fn hash_replica_state(&self, hasher: &mut impl std::hash::Hasher) {
         use std::hash::Hash;
         for replica in self.set.replicas.values() {

@@ -9,6 +9,7 @@ use super::{
     majority_probes::{Caller, MajorityProbes},
     repair::scrub::Scrubber,
     replicas::Replicas,
+    rollback::verdict::declare_copy_exact,
 };
 use crate::{CallError, CallResult, Copies, HostCall, Member, Message, Reply, Storage};
 
@@ -108,7 +109,7 @@ fn run_call(
             }
         }
         HostCall::DeclareCopyExact { boot_number } => {
-            replicas.declare_copy_exact(disk, boot_number)?
+            declare_copy_exact(context, disk, replicas, boot_number)?
         }
         HostCall::SyncDisks => disk.save_node_record(),
         HostCall::SetDraining(is_draining) => {

@@ -140,8 +140,9 @@ fn recover_replica(
         context.unix_time,
         format!("recovered from volume {}:{}", old.name, old.volume),
     );
+    let cohort = disk.choose_cohort(context, replicas);
     let history = &disk.record.history;
-    let mut record = ReplicaRecord::new(new_volume, history, Some(Arc::new(config)));
+    let mut record = ReplicaRecord::new(new_volume, history, cohort, Some(Arc::new(config)));
     record.recovery_index = source.last_index + VolumeConfig::RECOVERY_INDEX_GAP;
     record.is_damaged_source = disk.storage.has_lasting_defects(id);
     record.last_decided = Some(*source);

@@ -12,11 +12,12 @@ use super::{
     queues::read_queue::ReadQueue,
     queues::write_queue::WriteQueue,
     records::{NodeRecord, save_record},
+    rollback::{cohorts::Cohorts, witnesses::Witnesses},
 };
 use crate::{
-    BlockRun, ConfigVersion, DiskPosition, Endpoint, LogIndex, Message, Query, RecordKey,
+    BlockRun, CohortId, ConfigVersion, DiskMarker, Endpoint, LogIndex, Message, Query, RecordKey,
     ReplicaAddress, ReplicaId, ResyncLimits, Storage, VolumeConfig, WalIdentity, WalPosition,
-    Weight, timing::from_millis, witness::Witnesses,
+    Weight, timing::from_millis,
 };
 
 /// Beyond this, a request goes unanswered, and its sender retries or asks another replica.
@@ -52,7 +53,7 @@ pub(super) enum AfterSync {
         to: Endpoint,
         message: Message,
     },
-    /// Only publishes the position.
+    /// Only lets the marker advance.
     Publish,
 }
 
@@ -60,6 +61,7 @@ pub(super) enum AfterSync {
 struct SyncWaiter {
     position: WalPosition,
     started_at: Duration,
+    voter: Option<CohortId>,
     action: AfterSync,
 }
 
@@ -101,15 +103,13 @@ pub(super) struct Disk<S> {
     /// Enters `record` once the first marker is durable, so that a crash until then causes no doubt.
     pub first_wal_identity: Option<WalIdentity>,
     pub witnesses: Witnesses,
-    /// What the markers of this disk's other ids held at the start. Peers witness these too, since a
-    /// position under an alias contradicts no snapshot from before that alias.
-    pub former_positions: Vec<DiskPosition>,
+    pub cohorts: Cohorts,
+    /// Covers what the evidence of a rollback has changed.
+    pub verdict_position: WalPosition,
     pub queries: BTreeMap<u64, QueryOwner>,
     pub writes: WriteQueue,
     pub reads: ReadQueue,
-    /// The last durable position that the protocol relies on. Saving witnesses does not advance
-    /// it, or idle peers would keep each other's disks busy for ever.
-    published_position: Option<WalPosition>,
+    is_start_durable: bool,
     sync_waiters: VecDeque<SyncWaiter>,
     /// The position of the last witness record that is not durable, and since when one has waited.
     witness_sync: Option<(WalPosition, Duration)>,
@@ -129,11 +129,12 @@ impl<S: Storage> Disk<S> {
             record,
             first_wal_identity: None,
             witnesses,
-            former_positions: Vec::new(),
+            cohorts: Cohorts::default(),
+            verdict_position: 0,
             queries: BTreeMap::new(),
             writes: WriteQueue::default(),
             reads: ReadQueue::default(),
-            published_position: None,
+            is_start_durable: false,
             sync_waiters: VecDeque::new(),
             witness_sync: None,
             has_failed_probe: false,
@@ -144,26 +145,14 @@ impl<S: Storage> Disk<S> {
         }
     }
 
-    /// Adds this incarnation to the disk's history. The next sync waiter publishes it.
-    pub fn record_boot(&mut self, context: &Context, min_number: u64) {
-        let recovered = self.storage.get_durable_position();
-        self.record.history.record_boot(min_number, context.incarnation, recovered);
-        self.published_position = None;
-        self.save_node_record();
-    }
-
-    /// Forgets the replies that wait for a sync, because what they would acknowledge is in doubt.
-    pub fn cancel_sync_waiters(&mut self) {
-        self.sync_waiters.clear();
-    }
-
     pub fn save_node_record(&mut self) {
+        self.record.cohorts = Some(self.cohorts.to_stored());
         save_record(&mut self.storage, RecordKey::Node, &self.record);
     }
 
     pub fn save_witnesses(&mut self, now: Duration) {
-        for (node, positions) in self.witnesses.take_changes() {
-            save_record(&mut self.storage, RecordKey::Witness(node), &positions);
+        for (node, stamps) in self.witnesses.take_changes() {
+            save_record(&mut self.storage, RecordKey::Witness(node), &stamps);
             let started_at = self.witness_sync.map_or(now, |(_, started_at)| started_at);
             self.witness_sync = Some((self.storage.request_sync(), started_at));
         }
@@ -173,16 +162,36 @@ impl<S: Storage> Disk<S> {
         self.record.resync_limits.unwrap_or(context.settings.resync)
     }
 
-    pub fn get_published_position(&self) -> Option<DiskPosition> {
-        self.record.history.get_position(self.published_position?)
+    pub fn get_marker(&self) -> Option<&DiskMarker> {
+        self.is_start_durable.then(|| self.cohorts.get_marker())
     }
 
     /// Returns false, and drops `action`, if too many are waiting.
     pub fn run_after_sync(&mut self, context: &Context, action: AfterSync) -> bool {
-        let position = self.storage.request_sync();
+        self.push_waiter(context, None, action)
+    }
+
+    /// As [`Self::run_after_sync`], for a state of a member of `cohort` that a quorum may rely on.
+    pub fn run_after_vote(
+        &mut self,
+        context: &Context,
+        cohort: CohortId,
+        action: AfterSync,
+    ) -> bool {
+        self.prepare_vote(cohort);
+        self.push_waiter(context, Some(cohort), action)
+    }
+
+    fn push_waiter(
+        &mut self,
+        context: &Context,
+        voter: Option<CohortId>,
+        action: AfterSync,
+    ) -> bool {
+        let (position, started_at) = (self.storage.request_sync(), context.now);
         let has_room = self.sync_waiters.len() < MAX_SYNC_WAITERS;
         if has_room {
-            self.sync_waiters.push_back(SyncWaiter { position, started_at: context.now, action });
+            self.sync_waiters.push_back(SyncWaiter { position, started_at, voter, action });
         }
         has_room
     }
@@ -196,7 +205,10 @@ impl<S: Storage> Disk<S> {
         self.witness_sync.take_if(|(position, _)| *position <= durable_position);
         let waiter =
             self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
-        self.published_position = Some(waiter.position);
+        self.is_start_durable = true;
+        if let Some(cohort) = waiter.voter {
+            self.finish_vote(cohort, waiter.position);
+        }
         if context.get_elapsed(waiter.started_at) > STALL_TIMEOUT {
             self.slow_until = context.now + context.settings.failure_timeout;
         }

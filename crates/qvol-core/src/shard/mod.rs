@@ -14,7 +14,7 @@ mod queues;
 mod records;
 mod repair;
 mod replicas;
-mod rollback;
+pub(crate) mod rollback;
 mod space;
 mod startup;
 mod tombstones;
@@ -66,7 +66,7 @@ impl<S: Storage> ReplicaSet<S> {
         start_time: Duration,
         evidence: &DiskEvidence,
     ) -> Result<Self, RecordError> {
-        let (disk, replicas) = open_disk(context, storage, start_time, evidence)?;
+        let (disk, replicas, last_stamps) = open_disk(context, storage, start_time, evidence)?;
         let mut set = Self {
             disk,
             replicas,
@@ -80,6 +80,7 @@ impl<S: Storage> ReplicaSet<S> {
             next_admission_at: None,
         };
         set.process_completions(context);
+        rollback::start::finish_start(&mut set.disk, &set.replicas, last_stamps);
         for replica in set.replicas.values_mut() {
             // A damaged replica may have lost the config under which its tail is valid.
             if !replica.doubt.is_damaged() {
@@ -291,9 +292,9 @@ impl<S: Storage> ReplicaSet<S> {
                     replica.lease.extend(context, address.epoch, context.get_elapsed(started_at));
                     self.disk.wait_for_next_step(context, started_at);
                 }
-                if let Some(disk_position) = self.disk.get_published_position() {
+                if let Some(stamp) = self.disk.cohorts.get_stamp(replica.record.cohort) {
                     let credit = self.disk.writes.grant_credit(id);
-                    let reply = ReplicaReply::Ack { version, indexes, disk_position, credit };
+                    let reply = ReplicaReply::Ack { version, indexes, stamp, credit };
                     context.send(address.epoch, Message::FromReplica(address, reply));
                 }
             }

@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     acceptor::Replica, context::Context, disk::Disk, replicas::Replicas,
-    rollback::rollback_check::RollbackCheck,
+    rollback::witness_check::RollbackCheck,
 };
 use crate::{
     Incident, MarkerState, NodeId, ReplicaCondition, ReplicaId, ReplicaStatus, ShardUpdate,
@@ -57,7 +57,8 @@ impl Publisher {
         let (tombstones, forgotten_volumes) = replicas.tombstones.take_changes(is_whole);
         let deleted = self.replicas.extract_if(.., |id, _| replicas.get(id).is_none());
         let deleted_replicas = deleted.map(|(id, _)| id).collect();
-        let checked = rollback_check.list_checked_peers();
+        let is_verdict_durable = disk.storage.get_durable_position() >= disk.verdict_position;
+        let checked = rollback_check.list_checked_peers().filter(|_| is_verdict_durable);
         let update = ShardUpdate {
             incarnation: context.incarnation,
             sequence: self.next_sequence,
@@ -67,7 +68,7 @@ impl Publisher {
             replicas: changed_replicas,
             witness_requests: rollback_check.take_requests(),
             witnesses: if is_whole { disk.witnesses.list_by_node() } else { Vec::new() },
-            disk: summarize_disk(context, disk, marker, rollback_check.has_served()),
+            disk: summarize_disk(context, disk, replicas, marker),
             deleted_replicas,
             tombstones,
             forgotten_volumes,
@@ -108,14 +109,15 @@ impl Publisher {
 fn summarize_disk(
     context: &Context,
     disk: &Disk<impl Storage>,
+    replicas: &Replicas,
     marker: MarkerState,
-    has_served: bool,
 ) -> DiskSummary {
     let record = &disk.record;
+    let (stamps, constant_stamps) = disk.cohorts.partition_stamps(replicas);
     DiskSummary {
         boot_number: record.history.get_boot_number(),
-        position: disk.get_published_position().filter(|_| has_served),
-        former_positions: disk.former_positions.clone(),
+        stamps,
+        constant_stamps,
         space: disk.storage.get_space(),
         marker,
         is_draining: record.is_draining,

@@ -6,10 +6,13 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use serde_json::from_slice;
 
-use super::tombstones::Tombstone;
+use super::{
+    rollback::{cohorts::StoredCohorts, witnesses::Witnesses},
+    tombstones::Tombstone,
+};
 use crate::{
-    DiskHistory, DiskId, Epoch, LogIndex, Member, RecordKey, ReplicaCondition, ReplicaId,
-    ReplicaVersion, ResyncLimits, Storage, VolumeConfig, VolumeId, WalIdentity, witness::Witnesses,
+    CohortId, DiskHistory, DiskId, Epoch, LogIndex, Member, RecordKey, ReplicaCondition, ReplicaId,
+    ReplicaVersion, ResyncLimits, Storage, VolumeConfig, VolumeId, WalIdentity,
 };
 
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
@@ -17,6 +20,8 @@ pub(super) struct NodeRecord {
     pub history: DiskHistory,
     /// As of the last start. `None` until the disk has had a marker, as under version 0.1.0.
     pub wal_identity: Option<WalIdentity>,
+    /// `None` up to version 0.2.0.
+    pub cohorts: Option<StoredCohorts>,
     pub is_draining: bool,
     pub resync_limits: Option<ResyncLimits>,
 }
@@ -26,10 +31,11 @@ pub(super) struct ReplicaRecord {
     pub volume: VolumeId,
     /// The replica is lost if this is no longer the id of the disk.
     pub disk: DiskId,
-    /// The boot of that disk which created the replica.
-    pub boot_number: u64,
-    /// The last boot in which the replica became complete under a new epoch. The volume has then
-    /// continued from whatever that boot recovered.
+    /// Zero up to version 0.2.0.
+    #[serde(default)]
+    pub cohort: CohortId,
+    /// The last boot that created the replica, or in which it became complete under a new epoch. The
+    /// volume has then continued from whatever that boot recovered.
     #[serde(default)]
     pub continued_boot_number: u64,
     /// What the config's count of rollbacks must reach, because this replica went on from one.
@@ -66,12 +72,17 @@ pub(super) struct ReplicaRecord {
 }
 
 impl ReplicaRecord {
-    pub fn new(volume: VolumeId, history: &DiskHistory, config: Option<Arc<VolumeConfig>>) -> Self {
+    pub fn new(
+        volume: VolumeId,
+        history: &DiskHistory,
+        cohort: CohortId,
+        config: Option<Arc<VolumeConfig>>,
+    ) -> Self {
         Self {
             volume,
             disk: history.get_disk(),
-            boot_number: history.get_boot_number(),
-            continued_boot_number: 0,
+            cohort,
+            continued_boot_number: history.get_boot_number(),
             rollback_count: 0,
             promised: Epoch::default(),
             config,

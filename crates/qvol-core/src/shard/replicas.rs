@@ -55,27 +55,6 @@ impl Replicas {
         self.values().filter(move |replica| replica.record.volume == volume)
     }
 
-    pub fn declare_copy_exact(
-        &mut self,
-        disk: &mut Disk<impl Storage>,
-        boot_number: u64,
-    ) -> Result<(), CallError> {
-        if boot_number != disk.record.history.get_boot_number() {
-            let reason = "the node has restarted since the request was made; check it, and repeat";
-            return Err(CallError::Refused(reason.to_owned()));
-        }
-        for replica in self.values_mut() {
-            if replica.record.condition == ReplicaCondition::Copied {
-                if disk.record.history.end_alias() {
-                    disk.save_node_record();
-                }
-                replica.record.condition = ReplicaCondition::Intact;
-                replica.save(disk);
-            }
-        }
-        Ok(())
-    }
-
     pub fn create_replica(
         &mut self,
         context: &mut Context,
@@ -103,9 +82,10 @@ impl Replicas {
         }
         let id = ReplicaId(context.rng.u64(..));
         disk.storage.create_replica(id).map_err(|error| format!("host {host}: {error}"))?;
+        let cohort = disk.choose_cohort(context, self);
         let record = ReplicaRecord {
             required_bytes,
-            ..ReplicaRecord::new(volume, &disk.record.history, None)
+            ..ReplicaRecord::new(volume, &disk.record.history, cohort, None)
         };
         let replica = Replica::new(id, record, context.now);
         replica.save(disk);

@@ -9,13 +9,14 @@ use super::{
     damage::{Detection, Extent},
 };
 use crate::{
-    ANY, Action, Damage, NodeIndex, StorageKind, VolumeIndex, from_micros, from_millis,
-    random::Draw,
+    ANY, Action, Damage, DiskSnapshot, NodeIndex, StorageKind, VolumeIndex, from_micros,
+    from_millis, random::Draw,
 };
 
-/// Long enough for every peer to hear a heartbeat and to save the disk position in it.
+/// Long enough for every peer to hear a heartbeat and to save the stamps in it.
 const WITNESS_TIME: Duration = from_millis(3000);
 const MAX_ACKNOWLEDGEMENT_WAIT: Duration = from_millis(200);
+const MAX_START_WAIT: Duration = from_millis(200);
 
 impl Run {
     pub(super) fn inject_disk_fault(&mut self, fault: DiskFault) {
@@ -83,14 +84,7 @@ impl Run {
                 }
             }
             (DiskFault::PartialRestore, Some((_, backup))) => self.world.restore_some_files(backup),
-            (DiskFault::Restore, Some((_, backup))) => {
-                // A rollback in place since the last marker is the limit that only witnesses cover.
-                let is_in_place = self.world.is_marker_newer_than(&backup) && self.rng.bool();
-                self.world.restore_data_disk(backup);
-                if !is_in_place {
-                    self.world.copy_directory(host);
-                }
-            }
+            (DiskFault::Restore, Some((_, backup))) => self.restore_backup(host, backup),
             (DiskFault::UncleanMove, _) => self.world.copy_directory(host),
             _ => self.world.wipe_disk(host),
         }
@@ -101,6 +95,25 @@ impl Run {
             self.delay_witnesses(volume, host);
         }
         self.schedule_restart(host);
+    }
+
+    /// Only witnesses show a rollback in place of votes that the markers have lost. So such a backup
+    /// returns as a copy.
+    fn restore_backup(&mut self, host: NodeIndex, backup: DiskSnapshot) {
+        let is_detected = if self.world.can_detect_restore(&backup, true) && self.rng.bool() {
+            self.world.restore_without_reboot(backup, self.rng.bool());
+            // A power loss before the start is durable would take the runtime marker.
+            self.world.start_node(host);
+            self.run_until(MAX_START_WAIT, |world| world.get_boot_number(host).is_some());
+            self.world.get_boot_number(host).is_some()
+        } else {
+            let is_detectable = self.world.can_detect_restore(&backup, false);
+            self.world.restore_data_disk(backup);
+            is_detectable && self.rng.bool()
+        };
+        if !is_detected {
+            self.world.copy_directory(host);
+        }
     }
 
     fn record_damage(&mut self, fault: DiskFault, host: NodeIndex) {
@@ -199,7 +212,7 @@ impl Run {
         }
     }
 
-    /// The markers are rolled back too, so this needs witnesses that have saved a later start.
+    /// The markers are rolled back too, so this needs witnesses that have saved the later stamps.
     fn roll_back_machine(&mut self, host: NodeIndex) {
         if self.plan.allows_overlapping_losses || !self.admit_state_loss() {
             return;

@@ -1,8 +1,11 @@
 //! Damages, copies and restores the data directories of hosts.
 
-use qvol_core::{CatalogCopy, DiskPosition, Storage};
+use qvol_core::{CatalogCopy, Storage};
 
-use super::{NodeIndex, World, markers::Markers};
+use super::{
+    NodeIndex, World,
+    markers::{Markers, SnapshotBounds},
+};
 use crate::{Damage, disk::Image};
 
 /// A copy of a host's disks.
@@ -11,8 +14,8 @@ pub struct DiskSnapshot {
     image: Box<dyn Image>,
     catalog: CatalogCopy,
     markers: Markers,
-    /// `image` holds nothing later. `None` if the node's start was not durable yet.
-    max_position: Option<DiskPosition>,
+    /// `None` if the node's start was not durable yet.
+    bounds: Option<SnapshotBounds>,
 }
 
 impl World {
@@ -51,14 +54,19 @@ impl World {
         self.trace(format_args!("n{node} has its disk copied"));
         let storage = self.get_storage_mut(node)?;
         let (image, position) = (storage.backend.copy_image(), storage.request_sync());
+        let durable_position = storage.get_durable_position();
         let machine = &self.machines[node];
-        let published = machine.process.as_ref()?.shard.get_disk_position();
+        let header = machine.process.as_ref()?.shard.get_marker().map(|marker| marker.header);
         Some(DiskSnapshot {
             node,
             image,
             catalog: machine.catalog.clone(),
             markers: machine.markers.clone(),
-            max_position: published.map(|published| DiskPosition { position, ..published }),
+            bounds: header.map(|header| SnapshotBounds {
+                disk: header.disk,
+                min_order: (header.boot_number, durable_position),
+                max_order: (header.boot_number, position),
+            }),
         })
     }
 
@@ -67,29 +75,47 @@ impl World {
     pub fn restore_snapshot(&mut self, snapshot: DiskSnapshot) {
         let (node, markers) = (snapshot.node, snapshot.markers.clone());
         self.restore_data_disk(snapshot);
-        self.machines[node].markers = markers;
+        self.machines[node].markers.restore_state_markers(&markers);
     }
 
     /// Cuts the power of the snapshot's host, and rolls its data disk back. Files keep their inodes.
     pub fn restore_data_disk(&mut self, snapshot: DiskSnapshot) {
+        self.cut_power(snapshot.node);
+        self.restore_without_reboot(snapshot, false);
+    }
+
+    /// Kills the process of the snapshot's host, and rolls its data disk back, and its state directory
+    /// too if `includes_state`. Files keep their inodes, and the runtime directory stays.
+    pub fn restore_without_reboot(&mut self, snapshot: DiskSnapshot, includes_state: bool) {
         let DiskSnapshot { node, mut image, catalog, markers, .. } = snapshot;
-        self.cut_power(node);
+        self.crash(node);
         self.trace(format_args!("n{node} is rolled back"));
         image.lose_power();
         let machine = &mut self.machines[node];
         (machine.image, machine.catalog) = (Some(image), catalog);
         machine.markers.restore_wal_file(&markers);
+        if includes_state {
+            machine.markers.restore_state_markers(&markers);
+        }
     }
 
-    /// Leaves the markers only their start, so that they reveal no loss since then.
+    /// Cuts the power, and empties the state directory, as a reinstallation does.
+    pub fn remove_markers(&mut self, node: NodeIndex) {
+        self.cut_power(node);
+        self.trace(format_args!("n{node} loses its markers"));
+        self.machines[node].markers.remove_state_markers();
+    }
+
+    /// Leaves each stamp only its boot, so that the markers reveal no loss within that.
     pub fn rewind_markers(&mut self, node: NodeIndex) {
         self.machines[node].markers.rewind_positions();
     }
 
-    /// Whether the host has saved a marker of a state that `snapshot` lacks.
-    pub(crate) fn is_marker_newer_than(&self, snapshot: &DiskSnapshot) -> bool {
+    /// Whether a marker of the host shows each vote that `snapshot` lacks: the runtime marker if
+    /// `is_runtime`, and otherwise the synced state marker.
+    pub(crate) fn can_detect_restore(&self, snapshot: &DiskSnapshot, is_runtime: bool) -> bool {
         let markers = &self.machines[snapshot.node].markers;
-        snapshot.max_position.is_some_and(|position| markers.is_newer_than(position))
+        snapshot.bounds.is_some_and(|bounds| markers.shows_all_votes_since(bounds, is_runtime))
     }
 
     /// Kills the process of the snapshot's host, and copies some of the old files back.

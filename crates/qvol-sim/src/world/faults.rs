@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{BlockChecksum, BlockContent, DiskMarker, Member, Role};
+use qvol_core::{BlockChecksum, BlockContent, Member, Role};
 
 use super::{NodeIndex, World, machine::DEFAULT_POLL_TIME};
 use crate::{DiskConditions, from_millis, input::Input};
@@ -32,6 +32,7 @@ impl World {
         self.machines[node].has_power = false;
         self.crash(node);
         self.get_image_mut(node).lose_power();
+        self.machines[node].markers.lose_power();
     }
 
     /// Stops the process as SIGTERM does. Returns whether it has recorded a clean stop.
@@ -44,15 +45,17 @@ impl World {
                 process.gateway_thread.inbox.is_empty() && process.gateway.is_stopped()
             })
         });
+        let now = self.get_time();
         let machine = &mut self.machines[node];
         let process =
             machine.process.as_ref().filter(|it| !it.is_paused && !it.shard_thread.is_hung);
-        let position = process.and_then(|process| process.shard.get_disk_position());
-        if let Some(position) = position {
-            machine.markers.save(DiskMarker { position, is_clean_stop: true });
+        let mut marker = process.and_then(|process| process.shard.get_marker().cloned());
+        if let Some(marker) = &mut marker {
+            marker.header.is_clean_stop = true;
+            machine.markers.save(marker, now);
         }
         self.crash(node);
-        position.is_some()
+        marker.is_some()
     }
 
     /// Restarts a standalone frontend, which then asks for its controllers to run on `host`.

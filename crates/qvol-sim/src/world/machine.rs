@@ -140,7 +140,7 @@ impl World {
 
     /// Returns the number of a running node's start, once that is durable.
     pub fn get_boot_number(&self, node: NodeIndex) -> Option<u64> {
-        Some(self.machines[node].process.as_ref()?.shard.get_disk_position()?.boot_number)
+        Some(self.machines[node].process.as_ref()?.shard.get_marker()?.header.boot_number)
     }
 
     pub(crate) fn get_storage(&self, node: NodeIndex) -> Option<&ObservedStorage> {

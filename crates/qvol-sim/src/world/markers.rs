@@ -2,49 +2,89 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use qvol_core::{DiskEvidence, DiskId, DiskMarker, DiskPosition, WalIdentity};
+use qvol_core::{DiskEvidence, DiskId, DiskMarker, WalIdentity, WalPosition};
 
-/// The longest that a running node's saved marker lags.
-const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+/// The longest that the sync of a running node's marker lags.
+const SYNC_INTERVAL: Duration = Duration::from_secs(2);
+
+type MarkerFiles = BTreeMap<DiskId, DiskMarker>;
+
+/// Bounds what a snapshot holds, in the order of [`qvol_core::Stamp::get_order`].
+#[derive(Clone, Copy)]
+pub(super) struct SnapshotBounds {
+    pub disk: DiskId,
+    pub min_order: (u64, WalPosition),
+    pub max_order: (u64, WalPosition),
+}
 
 #[derive(Clone, Default)]
 pub(super) struct Markers {
-    by_disk: BTreeMap<DiskId, DiskMarker>,
-    /// Of the last save.
-    saved_at: Duration,
+    /// The state directory, in the page cache and on its disk.
+    written: MarkerFiles,
+    synced: MarkerFiles,
+    runtime: MarkerFiles,
+    /// What the host would hold without any fault.
+    latest: MarkerFiles,
+    synced_at: Duration,
     wal_inode: u64,
 }
 
 impl Markers {
     pub fn build_evidence(&self) -> DiskEvidence {
         DiskEvidence {
-            markers: self.by_disk.values().copied().collect(),
+            markers: self.written.values().cloned().collect(),
+            partial_markers: self.runtime.values().cloned().collect(),
             wal_identity: Some(WalIdentity { inode: self.wal_inode, birth_time: None }),
         }
     }
 
-    /// Saves `position` if it is the first of its start, or if a save is due.
-    pub fn save_progress(&mut self, position: DiskPosition, now: Duration) {
-        let saved = self.by_disk.get(&position.disk).map(|marker| marker.position);
-        if saved.is_none_or(|saved| saved.boot_number != position.boot_number)
-            || now >= self.saved_at + SAVE_INTERVAL
-        {
-            self.saved_at = now;
-            self.save(DiskMarker { position, is_clean_stop: false });
+    pub fn save(&mut self, marker: &DiskMarker, now: Duration) {
+        let disk = marker.header.disk;
+        let saved = self.written.get(&disk);
+        let needs_sync = saved.is_none_or(|saved| marker.needs_sync_since(saved));
+        if saved != Some(marker) {
+            for files in [&mut self.written, &mut self.runtime, &mut self.latest] {
+                files.insert(disk, marker.clone());
+            }
+        }
+        if needs_sync || now >= self.synced_at + SYNC_INTERVAL {
+            (self.synced, self.synced_at) = (self.written.clone(), now);
         }
     }
 
-    pub fn save(&mut self, marker: DiskMarker) {
-        self.by_disk.insert(marker.position.disk, marker);
+    pub fn lose_power(&mut self) {
+        self.written = self.synced.clone();
+        self.runtime.clear();
+    }
+
+    pub fn remove_state_markers(&mut self) {
+        self.written.clear();
+        self.synced.clear();
+    }
+
+    pub fn restore_state_markers(&mut self, older: &Self) {
+        (self.written, self.synced) = (older.synced.clone(), older.synced.clone());
     }
 
     pub fn rewind_positions(&mut self) {
-        self.by_disk.values_mut().for_each(|marker| marker.position.position = 0);
+        let files = [&mut self.written, &mut self.synced, &mut self.runtime];
+        for marker in files.into_iter().flat_map(|files| files.values_mut()) {
+            marker.stamps.iter_mut().for_each(|stamp| stamp.position = 0);
+        }
     }
 
-    pub fn is_newer_than(&self, other: DiskPosition) -> bool {
-        self.by_disk.get(&other.disk).is_some_and(|DiskMarker { position, .. }| {
-            (position.boot_number, position.position) > (other.boot_number, other.position)
+    /// Whether each cohort that may have voted since the snapshot has a stamp that shows it, in the
+    /// runtime marker if `is_runtime`, and otherwise on the state disk.
+    pub fn shows_all_votes_since(&self, bounds: SnapshotBounds, is_runtime: bool) -> bool {
+        let files = if is_runtime { &self.runtime } else { &self.synced };
+        let Some((marker, latest)) = files.get(&bounds.disk).zip(self.latest.get(&bounds.disk))
+        else {
+            return false;
+        };
+        let mut votes = latest.stamps.iter().filter(|it| it.get_order() > bounds.min_order);
+        votes.all(|vote| {
+            let mut stamps = marker.stamps.iter().filter(|it| it.cohort == vote.cohort);
+            stamps.any(|it| it == vote || it.get_order() > bounds.max_order)
         })
     }
 

@@ -162,8 +162,8 @@ impl World {
             assert!(incident.kind != IncidentKind::InvariantViolated, "n{node}: {incident:?}");
             self.late_discovery.get_or_insert(incident);
         }
-        if let Some(position) = shard.get_disk_position() {
-            machine.markers.save_progress(position, now);
+        if let Some(marker) = shard.get_marker() {
+            machine.markers.save(marker, now);
             shard.record_saved_marker();
         }
         let messages = std::iter::from_fn(|| shard.pop_message());

@@ -1,7 +1,7 @@
 //! Acknowledged writes survive stale majorities, power loss and disks that lose state.
 
 use bytesize::ByteSize;
-use qvol_core::{Call, HostCall, ReplicaCondition, ResyncLimits, Settings};
+use qvol_core::{Call, HostCall, ReplicaCondition, ResyncLimits, Settings, VolumeId};
 use qvol_sim::{MAX_FILL_BYTES, SECTOR_SIZE};
 
 use crate::cluster::*;
@@ -153,31 +153,6 @@ fn a_rolled_back_disk_does_not_vote() {
 }
 
 #[test]
-fn a_peer_that_saw_only_an_alias_detects_a_revert_of_the_machine() {
-    run_scenario(|cluster| {
-        let client = cluster.attach_writer(F);
-        cluster.cut_power(B);
-        let [data_disk, machine] = [(); 2].map(|()| cluster.take_snapshot(C).unwrap());
-        let value = cluster.write(client, X);
-        cluster.run_for(from_millis(2500));
-        cluster.cut_power(A);
-        cluster.restore_data_disk(data_disk);
-        cluster.start_node(C);
-        cluster.start_node(B);
-        cluster.run_for(from_millis(2500));
-        assert_eq!(cluster.get_counters(C).replicas_lost, 1);
-
-        cluster.restore_snapshot(machine);
-        cluster.start_node(C);
-        let read = cluster.start_read(client, X);
-        cluster.check_blocked(read, from_millis(5000));
-        assert_eq!(cluster.get_counters(C).replicas_lost, 1);
-        cluster.start_node(A);
-        assert_eq!(cluster.finish_read(read), value);
-    });
-}
-
-#[test]
 fn an_old_machine_that_has_served_nothing_does_not_disqualify_its_successor() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
@@ -206,7 +181,6 @@ fn an_old_machine_that_has_served_nothing_does_not_disqualify_its_successor() {
 }
 
 #[test]
-#[should_panic(expected = "the new machine lost its replica")]
 fn an_empty_old_machine_does_not_disqualify_its_successor() {
     let cluster = &mut Cluster::new(build_options(), 16 * 4096);
     cluster.attach_writer(A);
@@ -297,16 +271,19 @@ fn the_acknowledgement_of_a_replica_that_is_then_lost_does_not_count() {
     });
 }
 
-/// Rolls D back past `start_count` starts that only E has witnessed, and then moves a replica to D.
+/// Rolls D back past `start_count` starts and a cohort that only E has witnessed, and then moves a
+/// replica to D.
 /// Returns the rule that holds E's evidence.
 fn create_replica_after_rollback(cluster: &mut Cluster, start_count: usize) -> RuleId {
     let snapshot = cluster.take_snapshot(D).unwrap();
     let isolation = cluster.partition(&[D], &[A, B, C]);
-    let witnessed = cluster.intercept(Action::Watch, &[D], &[E], |message| matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disks.iter().any(|disk| disk.position.is_some())));
+    let witnessed = cluster.intercept(Action::Watch, &[D], &[E], |message| matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disks.iter().any(|disk| !disk.stamps.is_empty())));
     for _ in 0..start_count {
         cluster.restart(D);
         cluster.run_for(from_millis(10));
     }
+    let call = HostCall::CreateReplica { volume: VolumeId(1000), required_bytes: 0 };
+    cluster.call_host(D, call).unwrap();
     connect_e_to_d(cluster);
     cluster.wait_for_match(witnessed);
     cluster.run_for(from_millis(10));

@@ -129,11 +129,13 @@ fn a_hung_shard_confirms_no_controller_after_its_lease() {
 #[test]
 fn a_witness_whose_disk_opens_late_still_shows_a_rollback() {
     run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.wait_for_third_copies();
+        let snapshot = cluster.take_snapshot(C).unwrap();
+        cluster.write_without(&[B], client, X);
         cluster.partition(&[A, D, E], ANY);
         // A candidate would find the rollback too, in the promises.
         cluster.intercept(Action::Drop, ANY, ANY, match_request!(PreVote { .. }));
-        let snapshot = cluster.take_snapshot(C).unwrap();
-        cluster.restart(C);
         cluster.run_for(from_millis(4000));
         cluster.restore_snapshot(snapshot);
         // The new gateway of B must not get the last heartbeat of C.

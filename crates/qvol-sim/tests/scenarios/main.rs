@@ -32,6 +32,7 @@ mod paths;
 mod reads;
 mod rebuilds;
 mod retention;
+mod rollback_evidence;
 mod scrubs;
 mod search;
 mod shared_identities;

@@ -19,13 +19,17 @@ use crate::{
 fn leave_write_only_in_tail_of_a(cluster: &mut Cluster, witness: NodeIndex) -> Member {
     let client = cluster.attach_writer(A);
     let holder = cluster.get_member(A);
+    let other_volume = cluster.create_volumes(16 * 4096, &[vec![A, B, C]])[0];
     cluster.partition(&[B], &[E]);
     let mut isolation = cluster.partition(&[B], &[D]);
     cluster.run_for(from_millis(1200));
     cluster.cut_power(C);
     let snapshot = cluster.take_snapshot(B).unwrap();
     if witness == A {
-        cluster.restart(B);
+        // A saves the stamp of a vote that its replica of `VOLUME` knows nothing of.
+        let other_client = cluster.add_client(A, other_volume);
+        cluster.write(other_client, X);
+        cluster.remove_client(other_client);
         cluster.run_for(from_millis(3000));
     }
     cluster.write(client, X);

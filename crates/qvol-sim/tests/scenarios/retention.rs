@@ -187,11 +187,11 @@ fn start_only_copy_in_doubt(cluster: &mut Cluster) -> (ClientIndex, Value) {
     cluster.run_for(from_millis(1000));
     let snapshot = cluster.take_snapshot(C).unwrap();
     cluster.restart(C);
-    let witnessed = cluster.intercept(Action::Watch, &[C], &[A], |message| {
-        matches!(message, Message::Heartbeat(heartbeat) if heartbeat.disks.iter().any(|disk| disk.position.is_some()))
-    });
+    let witnessed = cluster.intercept(Action::Watch, &[C], &[A], match_reply!(Ack { .. }));
     cluster.intercept(Action::Drop, ANY, &[C], match_request!(Query { .. } | Scan { .. }));
     cluster.remove_rules(&isolation);
+    cluster.run_for(from_millis(1000));
+    cluster.write(client, Y);
     cluster.wait_for_match(witnessed);
     cluster.run_for(from_millis(10));
     cluster.restore_snapshot(snapshot);

@@ -52,8 +52,8 @@ const PONG_KIND: u16 = 2;
 define_message_kinds! {
     16 (address, entry, commit_index, is_space_short):
         [ToReplica(address, ReplicaRequest::Append { entry, commit_index, is_space_short })]
-    17 (address, version, indexes, disk_position, credit):
-        [FromReplica(address, ReplicaReply::Ack { version, indexes, disk_position, credit })]
+    17 (address, version, indexes, stamp, credit):
+        [FromReplica(address, ReplicaReply::Ack { version, indexes, stamp, credit })]
     18 (address, lease): [ToReplica(address, ReplicaRequest::Lease(lease))]
     19 (address, report): [FromReplica(address, ReplicaReply::Report(report))]
     20 (address, round): [ToReplica(address, ReplicaRequest::Confirm { round })]

@@ -9,7 +9,7 @@ use std::{
 use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
 use ipnet::IpNet;
-use qvol_core::{ResyncLimits, Settings};
+use qvol_core::{ResyncLimits, Settings, compute_checksum};
 use qvol_storage::{Backend, EngineOptions, FileDiskOptions, MIN_WAL_BYTES};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,8 @@ pub const DEFAULT_PEER_PORT: u16 = 7400;
 const DEFAULT_ADMIN_PORT: u16 = 7401;
 /// The default for the system's config, since the service cannot write beside that.
 const SYSTEM_STATE_DIRECTORY: &str = "/var/lib/qvol-state";
+/// `RuntimeDirectory=` of the service.
+const SYSTEM_RUNTIME_DIRECTORY: &str = "/run/qvol-state";
 
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
@@ -27,6 +29,8 @@ pub struct NodeConfig {
     pub data_directory: PathBuf,
     /// Holds the markers that reveal a restored `data_directory`, so it belongs on another disk.
     pub state_directory: PathBuf,
+    /// Holds a second copy of the markers. It belongs in memory, where no restore reaches it.
+    pub runtime_directory: PathBuf,
     /// The name or address at which other machines reach this host. The default is the listener's
     /// address or, if that is a wildcard, the node's name.
     pub advertise_host: Option<String>,
@@ -97,6 +101,9 @@ impl Default for NodeConfig {
             rack: String::new(),
             data_directory: "/var/lib/qvol".into(),
             state_directory: "state".into(),
+            // Unlike XDG_RUNTIME_DIR, this is the same whatever starts the node.
+            runtime_directory: format!("/dev/shm/qvol-{}", rustix::process::geteuid().as_raw())
+                .into(),
             advertise_host: None,
             peer_listen: (Ipv4Addr::UNSPECIFIED, DEFAULT_PEER_PORT).into(),
             admin_listen: (Ipv4Addr::UNSPECIFIED, DEFAULT_ADMIN_PORT).into(),
@@ -141,17 +148,23 @@ impl NodeConfig {
         }
         if directory == Path::new(super::SYSTEM_DIRECTORY) {
             table.entry("state_directory").or_insert(SYSTEM_STATE_DIRECTORY.into());
+            table.entry("runtime_directory").or_insert(SYSTEM_RUNTIME_DIRECTORY.into());
         }
         let mut config: Self = table.try_into()?;
         config.check_values()?;
         config.data_directory = directory.join(&config.data_directory);
         config.state_directory = directory.join(&config.state_directory);
+        config.runtime_directory = directory.join(&config.runtime_directory);
         config.nbd_socket = directory.join(&config.nbd_socket);
-        ensure!(
-            !config.state_directory.starts_with(&config.data_directory),
-            "`state_directory` is {:?}, inside `data_directory`; put it on another file system",
-            config.state_directory
-        );
+        for (key, path) in [
+            ("state_directory", &config.state_directory),
+            ("runtime_directory", &config.runtime_directory),
+        ] {
+            ensure!(
+                !path.starts_with(&config.data_directory),
+                "`{key}` is {path:?}, inside `data_directory`; put it on another file system"
+            );
+        }
         Ok(config)
     }
 
@@ -184,6 +197,7 @@ impl NodeConfig {
         for (key, path) in [
             ("data_directory", &self.data_directory),
             ("state_directory", &self.state_directory),
+            ("runtime_directory", &self.runtime_directory),
             ("nbd_socket", &self.nbd_socket),
         ] {
             ensure!(!path.as_os_str().is_empty(), "`{key}` is empty; it must be a path");
@@ -219,6 +233,12 @@ impl NodeConfig {
         self.get_settings().resync.validate().map_err(|reason| {
             anyhow!("check `resync_concurrency`, `resync_min_rate` and `resync_max_rate`: {reason}")
         })
+    }
+
+    /// Two nodes on one machine differ in `nbd_socket`, even if they have the same `name`.
+    pub fn get_runtime_marker_directory(&self, name: &str) -> PathBuf {
+        let checksum = compute_checksum(self.nbd_socket.as_os_str().as_encoded_bytes());
+        self.runtime_directory.join(format!("{name}-{checksum:08x}"))
     }
 
     pub fn get_settings(&self) -> Settings {

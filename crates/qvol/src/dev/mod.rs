@@ -268,6 +268,9 @@ pub fn stop_cluster(directory: &Path) -> anyhow::Result<()> {
         for socket_directory in sockets.filter_map(layout::get_short_socket_directory) {
             let _ = fs::remove_dir_all(socket_directory);
         }
+        for (name, host) in &cluster.config.hosts {
+            let _ = fs::remove_dir_all(host.get_runtime_marker_directory(name));
+        }
     }
     Ok(())
 }

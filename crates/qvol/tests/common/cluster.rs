@@ -112,6 +112,22 @@ impl TestCluster {
         self.directory.path()
     }
 
+    /// Returns the path of the state marker of `node`.
+    pub fn find_marker_path(&self, node: &str) -> PathBuf {
+        let entries = fs::read_dir(self.get_directory().join("state").join(node)).unwrap();
+        let mut paths = entries.map(|entry| entry.unwrap().path());
+        paths.find(|path| path.extension().is_some_and(|it| it == "marker")).unwrap()
+    }
+
+    /// Does to the stopped `node` what a reboot of its machine does.
+    pub fn remove_runtime_marker(&self, node: &str) {
+        let config = self.run_json(&["config", "--node", node]);
+        let entries = fs::read_dir(config["node"]["runtime_directory"].as_str().unwrap()).unwrap();
+        let state_path = self.find_marker_path(node);
+        let mut paths = entries.map(|it| it.unwrap().path().join(state_path.file_name().unwrap()));
+        fs::remove_file(paths.find(|path| path.exists()).unwrap()).unwrap();
+    }
+
     pub fn get_config_path(&self) -> PathBuf {
         self.get_directory().join("qvol.toml")
     }

@@ -95,7 +95,7 @@ fn find_new_value(bytes: &[u8]) -> Option<usize> {
 /// `choose_offset` gets the WAL up to the write's data, and returns the byte to damage.
 fn run_damaged_last_batch(choose_offset: fn(&[u8]) -> usize) {
     let cluster = start_cluster("3");
-    let (marker_path, old_marker) = read_marker(&cluster, "node1");
+    let old_marker = fs::read(cluster.find_marker_path("node1")).unwrap();
     let node = cluster.get_node("node1");
     let mut client = RawClient::open(&node, Transport::Unix, VOLUME);
     client.write_block(4096, OLD_VALUE);
@@ -113,18 +113,15 @@ fn run_damaged_last_batch(choose_offset: fn(&[u8]) -> usize) {
     let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(&[!wal[offset]], offset as u64).unwrap();
     // The WAL alone must show the damage.
-    fs::write(marker_path, old_marker).unwrap();
+    restore_marker(&cluster, &old_marker);
     cluster.control_nodes("start", &["node1", "node3"]);
     assert_read_waits_for_node2(&cluster, "node1");
 }
 
-/// Returns the path and the content of the marker of `node`.
-fn read_marker(cluster: &TestCluster, node: &str) -> (PathBuf, Vec<u8>) {
-    let entries = fs::read_dir(cluster.get_directory().join("state").join(node)).unwrap();
-    let mut paths = entries.map(|entry| entry.unwrap().path());
-    let path = paths.find(|path| path.extension().is_some_and(|it| it == "marker")).unwrap();
-    let content = fs::read(&path).unwrap();
-    (path, content)
+/// Rolls back the markers of the stopped node1, as the revert of its machine does.
+fn restore_marker(cluster: &TestCluster, content: &[u8]) {
+    cluster.remove_runtime_marker("node1");
+    fs::write(cluster.find_marker_path("node1"), content).unwrap();
 }
 
 #[test]
@@ -158,9 +155,9 @@ fn restored_replica_waits_for_a_paused_holder() {
 #[test]
 fn rollback_that_is_found_late_keeps_the_volume_serving_and_every_copy() {
     let cluster = start_cluster("3");
-    let (marker_path, old_marker) = read_marker(&cluster, "node1");
+    let old_marker = fs::read(cluster.find_marker_path("node1")).unwrap();
     roll_back_holder(&cluster);
-    fs::write(marker_path, old_marker).unwrap();
+    restore_marker(&cluster, &old_marker);
     cluster.control_nodes("start", &["node1", "node3"]);
     write_block(&cluster, "node3", 4096, OLD_VALUE);
 
@@ -188,7 +185,7 @@ fn has_new_value_on_node2(cluster: &TestCluster) -> bool {
 #[test]
 fn diverged_replica_is_kept_although_its_map_is_damaged() {
     let cluster = start_cluster("3");
-    let (marker_path, old_marker) = read_marker(&cluster, "node1");
+    let old_marker = fs::read(cluster.find_marker_path("node1")).unwrap();
     cluster.control_nodes("kill", &["node3"]);
     let backup = Backup::create(&cluster, "node1");
     write_block(&cluster, "node2", 0, NEW_VALUE);
@@ -198,7 +195,7 @@ fn diverged_replica_is_kept_although_its_map_is_damaged() {
     cluster.control_nodes("stop", &["node2"]);
     damage_map_pages(&cluster.get_node("node2").get_storage_path("data-0"), |_| true);
     backup.restore(&cluster);
-    fs::write(marker_path, old_marker).unwrap();
+    restore_marker(&cluster, &old_marker);
     cluster.control_nodes("start", &["node1", "node3"]);
     write_block(&cluster, "node3", 4096, OLD_VALUE);
 

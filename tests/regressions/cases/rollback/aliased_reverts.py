@@ -1,16 +1,16 @@
-"""A peer that saw a disk only under an alias detects a revert of the whole machine."""
+"""A peer that saw a disk only while it was in doubt detects a revert of the whole machine."""
 
 import time
 
 from harness.dev_cluster import DevCluster
-from harness.disks import revert_snapshot, take_snapshot
+from harness.disks import remove_runtime_markers, revert_snapshot, take_snapshot
 from harness.processes import read_log
 from harness.verdicts import check_promise, register_case, require_condition
 
 
 @register_case("marker_kept", "marker_lost", "restarted")
 def revert_after_alias(variant):
-    """node3 shares a volume with node4 after the alias starts, and runs during the revert.
+    """node3 shares a volume with node4 once that is in doubt, and runs during the revert.
 
     In `marker_lost`, node4 starts on its intact data directory without its markers.
     In `restarted`, it then restarts before node3 starts.
@@ -31,6 +31,7 @@ def revert_after_alias(variant):
     if variant == "marker_kept":
         revert_snapshot(data_snapshot)
     else:
+        remove_runtime_markers(node.state_directory)
         node.state_directory.rename(cluster.directory / "lost_state")
         node.state_directory.mkdir()
     cluster.start_nodes("node4")

@@ -5,6 +5,7 @@ import time
 
 from harness.deployment import Deployment
 from harness.dev_cluster import DevCluster
+from harness.disks import remove_runtime_markers
 from harness.guest import Guest
 from harness.processes import build_injection_prefix, run_command
 from harness.routed_cluster import RoutedCluster
@@ -41,6 +42,8 @@ def backup_with_marker(fault):
         run_command("umount", "--lazy", node.state_directory)
         shutil.rmtree(node.data_directory)
     run_command("cp", "-a", f"{backup}/.", node.data_directory)
+    # Otherwise the runtime marker shows the restore, whatever the fault.
+    remove_runtime_markers(node.state_directory)
     if fault == "missing":
         marker_path.unlink()
     prefix = (
@@ -81,6 +84,7 @@ def backup_from_before_upgrade():
     cluster.write_block("node2", "new")
     time.sleep(1.5)
     cluster.kill_nodes("node1", "node2")
+    remove_runtime_markers(cluster.nodes["node1"].state_directory)
     shutil.rmtree(directory.parent)
     directory.parent.mkdir()
     run_command("cp", "-a", backup, directory)
@@ -118,6 +122,30 @@ def foreign_directory_with_read_error():
         has_exited and is_id_kept,
         f"on another cluster's directory: {has_exited=}, {is_id_kept=}",
     )
+
+
+@register_case()
+def both_directories_under_systemd():
+    """The runtime marker outlasts a stop of the units, and shows the restore with every peer down."""
+    cluster = RoutedCluster()
+    host = SystemdHost(cluster)
+    host.join_cluster()
+    cluster.create_volume(nodes=["node1", "node2", "spare"])
+    stop, start = (f"systemctl {it} qvol.socket qvol" for it in ("stop", "start"))
+    host.run_shell(
+        f"{stop}; cp -a /disk /tmp/data; cp -a /var/lib/qvol-state /tmp/state"
+    )
+    host.run_shell(start)
+    cluster.kill_nodes("node2")
+    cluster.write_block("node1")
+    cluster.kill_nodes(*(name for name in cluster.nodes if name != "spare"))
+    host.run_shell(
+        f"{stop}; qvol unpin; cp -aT /tmp/data /disk; cp -aT /tmp/state /var/lib/qvol-state"
+    )
+    host.run_shell(start)
+    proof = "lacks writes that its marker saw"
+    is_noticed = wait_until(lambda: proof in host.run_shell("journalctl -u qvol"), 10)
+    check_promise(is_noticed, "the restored node votes")
 
 
 @register_case()

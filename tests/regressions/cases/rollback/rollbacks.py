@@ -9,9 +9,13 @@ from harness.disks import revert_snapshot, take_snapshot
 from harness.verdicts import check_promise, register_case
 
 
-@register_case("disk", "machine")
+@register_case("disk", "both_directories", "machine", "machine_without_markers")
 def rollback_while_holder_crashes(scope):
-    """node3 is down. node1 and node2 crash just after a write, and node2 is rolled back."""
+    """node3 is down. node1 and node2 crash just after a write, and node2 is rolled back.
+
+    Only the last two scopes reboot it. `machine` is the rollback that docs/guarantees.md shows to be
+    undetectable, and `machine_without_markers` follows the rule that avoids it.
+    """
     cluster = DevCluster()
     cluster.create_volume(size="16MiB")
     client = cluster.connect_at_controller()
@@ -22,14 +26,16 @@ def rollback_while_holder_crashes(scope):
     node = cluster.nodes["node2"]
     cluster.signal_nodes(signal.SIGSTOP, "node2")
     snapshot = take_snapshot(
-        node.data_directory, *([node.state_directory] if scope == "machine" else [])
+        node.data_directory, *([node.state_directory] if scope != "disk" else [])
     )
     cluster.signal_nodes(signal.SIGCONT, "node2")
     time.sleep(0.02)
     client.write_block(0, "new")
     cluster.kill_nodes("node2", "node1")
     client.close()
-    revert_snapshot(snapshot)
+    revert_snapshot(snapshot, reboots=scope.startswith("machine"))
+    if scope == "machine_without_markers":
+        next(node.state_directory.glob("*.marker")).unlink()
     cluster.start_nodes("node2", "node3")
     labels = [cluster.try_read_label("node2", timeout=12)]
     cluster.start_nodes("node1")

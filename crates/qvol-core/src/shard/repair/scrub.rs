@@ -117,7 +117,7 @@ impl Scrubber {
     }
 
     /// As [`Self::request_scrub`], once for each other voter.
-    pub fn request_full_comparison(&mut self, replica: ReplicaId) {
+    fn request_full_comparison(&mut self, replica: ReplicaId) {
         self.request_scrub(replica);
         for peer_offset in (2..REPLICA_COUNT).map(Some) {
             self.jobs.push_front(ScrubJob { peer_offset, ..ScrubJob::new(replica, true) });

@@ -7,19 +7,12 @@ use std::{
     time::Duration,
 };
 
-use crate::shard::{
-    acceptor::Replica,
-    context::Context,
-    disk::{AfterSync, Disk},
-    repair::scrub::Scrubber,
-    replicas::Replicas,
-};
+use super::{history::DiskRestart, verdict::disqualify_lost_cohorts};
+use crate::shard::{context::Context, disk::Disk, replicas::Replicas};
 use crate::{
-    DiskPosition, Endpoint, IncidentKind, Message, NodeId, Part, ReplicaCondition, SearchTarget,
-    Slot, Storage, WitnessReport,
+    Endpoint, Message, NodeId, Part, SearchTarget, Slot, Storage, WitnessReport, WitnessedStamp,
     flow::Backoff,
     timing::{LEASE_INTERVAL, from_millis},
-    witness::DiskRestart,
 };
 
 /// How long a starting node waits for its peers, or for the witnesses that it does not know.
@@ -50,13 +43,11 @@ pub(crate) struct RollbackCheck {
     restart: Option<DiskRestart>,
     held: Vec<HeldRequest>,
     held_bytes: usize,
-    has_served: bool,
 }
 
 impl RollbackCheck {
     pub fn new(awaited: BTreeSet<NodeId>, restart: Option<DiskRestart>) -> Self {
-        // A disk without peers gets no request, but witnesses still follow its history.
-        Self { has_served: awaited.is_empty(), awaited, restart, ..Self::default() }
+        Self { awaited, restart, ..Self::default() }
     }
 
     pub fn is_starting(&self) -> bool {
@@ -76,7 +67,7 @@ impl RollbackCheck {
         self.unopened_slots.get(&node).is_some_and(Vec::is_empty)
     }
 
-    /// Whether the positions that `sender` itself holds, in memory or on its disk, have been checked.
+    /// Whether the stamps that `sender` itself holds, in memory or on its disk, have been checked.
     fn is_checked(&self, context: &Context, sender: Endpoint) -> bool {
         sender.node == context.id
             || self.unopened_slots.get(&sender.node).is_some_and(|unopened| {
@@ -96,26 +87,6 @@ impl RollbackCheck {
         !self.is_starting() && self.is_checked(context, sender)
     }
 
-    /// Whether a quorum may have relied on this boot. Until then, witnesses get no position of it, which
-    /// would disqualify a newer copy of this disk.
-    pub fn has_served(&self) -> bool {
-        self.has_served
-    }
-
-    /// Call this before `replica` gets a request from `sender`.
-    pub fn record_request(&mut self, context: &mut Context, sender: NodeId, replica: &Replica) {
-        if self.has_served || !replica.is_intact() {
-            return;
-        }
-        // An old machine that no member admits still runs its own elections.
-        let members = replica.record.config.iter().flat_map(|config| config.get_members());
-        let mut peers = members.map(|it| it.node).filter(|node| *node != context.id).peekable();
-        self.has_served = sender != context.id
-            || peers.peek().is_none()
-            || peers.any(|node| self.unopened_slots.contains_key(&node));
-        context.needs_update |= self.has_served;
-    }
-
     pub fn hold_request(&mut self, context: &mut Context, from: Endpoint, message: Message) {
         if !self.is_checked(context, from) {
             self.ask_witness(context, from.node);
@@ -126,7 +97,7 @@ impl RollbackCheck {
         }
     }
 
-    /// Must follow [`check_positions`] of the same `report`.
+    /// Must follow [`check_witnessed_stamps`] of the same `report`.
     pub fn record_report(&mut self, context: &mut Context, from: NodeId, report: WitnessReport) {
         if report.incarnation != Some(context.incarnation) || self.is_complete(from) {
             return;
@@ -171,71 +142,19 @@ impl RollbackCheck {
     }
 }
 
-/// Compares the disk's history with the `positions` that `witness` saw of it.
-pub(crate) fn check_positions(
+/// Compares the disk's history with the `stamps` that `witness` saw of this host.
+pub(crate) fn check_witnessed_stamps(
     context: &mut Context,
     disk: &mut Disk<impl Storage>,
     replicas: &mut Replicas,
-    scrubber: &mut Scrubber,
     witness: NodeId,
-    positions: &[DiskPosition],
+    stamps: &[WitnessedStamp],
 ) {
-    let lost = positions.iter().filter(|position| disk.record.history.is_contradicted_by(position));
-    if let Some(boot_number) = lost.map(|position| position.boot_number).max() {
-        handle_rollback(context, disk, replicas, scrubber, witness, boot_number);
-    }
-}
-
-/// Disqualifies the replicas that may have existed in the boot `lost_boot_number`, whose state
-/// `witness` saw and the disk lacks. Witnesses repeat their evidence, so this is idempotent.
-///
-/// A replica keeps its vote if the volume has already continued from the rolled-back state. Its
-/// removal would restore no write, and the majority that still agrees may need it.
-fn handle_rollback(
-    context: &mut Context,
-    disk: &mut Disk<impl Storage>,
-    replicas: &mut Replicas,
-    scrubber: &mut Scrubber,
-    witness: NodeId,
-    lost_boot_number: u64,
-) {
-    let is_affected = |replica: &Replica| {
-        replica.may_vote_again() && replica.record.boot_number <= lost_boot_number
+    let is_own = |it: &&WitnessedStamp| {
+        it.slot == context.slot || disk.cohorts.get_stamp(it.stamp.cohort).is_some()
     };
-    if lost_boot_number < disk.record.history.get_boot_number()
-        && !replicas.values().any(is_affected)
-    {
-        return;
-    }
-    disk.cancel_sync_waiters();
-    context.needs_update = true;
-    let host = context.get_host_name(witness);
-    let own_host = context.get_host_name(context.id);
-    for replica in replicas.values_mut() {
-        replica.lease.set_promise_pending(false);
-        if !is_affected(replica) || !replica.doubt.may_be_rolled_back() {
-            continue;
-        }
-        if replica.record.continued_boot_number > lost_boot_number {
-            let description = format!(
-                "the disk of {own_host} was rolled back, and its replica counted in a majority before {host} showed that"
-            );
-            context.incidents.record(replica.record.volume, IncidentKind::StateLost, description);
-            scrubber.request_full_comparison(replica.id);
-            if let Some(config) = &replica.record.config {
-                replica.record.rollback_count = config.rollbacks.get_count().saturating_add(1);
-            }
-        } else {
-            let reason = format!("the disk lacks writes that host {host} saw");
-            replica.set_condition(context, disk, ReplicaCondition::Lost(reason));
-        }
-    }
-    // The witness drops its evidence at the next position, which waits until the above is durable.
-    disk.record_boot(context, lost_boot_number + 1);
-    disk.run_after_sync(context, AfterSync::Publish);
-    for replica in replicas.values_mut().filter(|replica| is_affected(replica)) {
-        replica.record.boot_number = disk.record.history.get_boot_number();
-        replica.save(disk);
-        disk.storage.request_sync();
-    }
+    let stamps = Vec::from_iter(stamps.iter().filter(is_own).map(|it| it.stamp));
+    let source = format!("host {}", context.get_host_name(witness));
+    disqualify_lost_cohorts(context, disk, replicas, &stamps, &source);
+    stamps.into_iter().for_each(|stamp| disk.cohorts.adopt_stamp(stamp, replicas));
 }

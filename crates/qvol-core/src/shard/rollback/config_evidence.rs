@@ -6,7 +6,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskHistory, DiskPosition, Endpoint, LogIndex, NodeId, Progress, Promise, ReplicaId};
+use crate::{CohortHistory, Endpoint, LogIndex, NodeId, Progress, Promise, ReplicaId, Stamp};
 
 /// These keep a config small.
 const MAX_DISK_COUNT: usize = 4;
@@ -19,7 +19,7 @@ pub struct RollbackEvidence {
     /// Grows when the volume is proven to have gone on from a rolled-back disk.
     count: u32,
     /// The last starts of the disks whose promises the latest takeovers counted.
-    disks: Vec<(NodeId, DiskHistory)>,
+    disks: Vec<(NodeId, CohortHistory)>,
     /// The latest voters that were replaced while absent. Their epoch archives are kept.
     removed_voters: Vec<ReplicaId>,
     /// The earlier ones, whose commits may no longer be comparable with the history.
@@ -61,7 +61,7 @@ impl RollbackEvidence {
     ) {
         let mut held = RangeSet::new();
         for (Endpoint { node, .. }, promise) in promises.clone() {
-            if let Some(history) = promise.disk_history.get_restarts(MAX_BOOT_COUNT) {
+            if let Some(history) = promise.cohort_history.get_restarts(MAX_BOOT_COUNT) {
                 self.disks.retain(|(other, _)| other != node);
                 push_bounded(&mut self.disks, (*node, history), MAX_DISK_COUNT);
             }
@@ -81,13 +81,13 @@ impl RollbackEvidence {
     }
 
     /// Whether the volume has gone on from a rolled-back disk since it had the evidence `older`.
-    /// `list_witnessed` returns the positions of a node's disk that the caller has seen.
-    pub(crate) fn shows_rollback_since<I: Iterator<Item = DiskPosition>>(
+    /// `list_witnessed` returns the stamps of a node's disks that the caller has seen.
+    pub(crate) fn shows_rollback_since<I: Iterator<Item = Stamp>>(
         &self,
         older: &Self,
         list_witnessed: impl Fn(NodeId) -> I,
     ) -> bool {
-        let is_contradicted = |(node, history): &(NodeId, DiskHistory)| {
+        let is_contradicted = |(node, history): &(NodeId, CohortHistory)| {
             // The history says nothing of the starts that followed the takeover.
             list_witnessed(*node).any(|at| {
                 at.boot_number < history.get_boot_number() && history.is_contradicted_by(&at)
@@ -98,7 +98,7 @@ impl RollbackEvidence {
     }
 }
 
-pub(crate) fn push_bounded<T>(items: &mut Vec<T>, item: T, max_count: usize) {
+fn push_bounded<T>(items: &mut Vec<T>, item: T, max_count: usize) {
     items.push(item);
     items.drain(..items.len().saturating_sub(max_count));
 }

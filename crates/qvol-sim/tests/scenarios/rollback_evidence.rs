@@ -1,0 +1,338 @@
+//! Evidence describes votes. Each scenario fails under a simpler rule, which its comment names.
+//!
+//! A and C hold a write that B lacks, and C is rolled back. D and E never witness C.
+
+use std::time::Duration;
+
+use qvol_core::{HostCall, ReplicaCondition, Reply, VolumeId};
+
+use crate::{
+    cluster::*,
+    divergence::{get_condition, run_divergent_scenario},
+};
+
+/// Lets heartbeats arrive, and their stamps be saved.
+const WITNESS_TIME: Duration = from_millis(3500);
+
+/// Returns a writer. B is off, so it witnesses nothing until it starts.
+fn isolate_c(cluster: &mut Cluster) -> ClientIndex {
+    let client = cluster.attach_writer(F);
+    cluster.partition(&[C], &[D, E]);
+    cluster.cut_power(B);
+    cluster.run_for(from_millis(100));
+    client
+}
+
+/// Leaves a write on A and C, and stops A, its only witness.
+fn write_and_stop_a(cluster: &mut Cluster, client: ClientIndex) -> Value {
+    let value = cluster.write(client, X);
+    cluster.run_for(from_millis(2500));
+    cluster.cut_power(A);
+    value
+}
+
+fn start_nodes(cluster: &mut Cluster, nodes: &[NodeIndex]) {
+    nodes.iter().for_each(|node| cluster.start_node(*node));
+    cluster.run_for(WITNESS_TIME);
+}
+
+/// Starts B and C, which must be no majority, and then the hosts that hold `expected`.
+#[track_caller]
+fn check_c_does_not_vote(cluster: &mut Cluster, client: ClientIndex, expected: Value) {
+    [B, C].into_iter().for_each(|node| cluster.start_node(node));
+    let read = cluster.start_read(client, X);
+    cluster.check_blocked(read, from_millis(5000));
+    assert_ne!(cluster.get_host_status(C).replicas[0].condition, ReplicaCondition::Intact);
+    cluster.restore_all();
+    assert_eq!(cluster.finish_read(read), expected);
+}
+
+/// A counter of votes is higher on the fork that lacks the write.
+#[test]
+fn a_fork_with_more_votes_still_lacks_the_answered_one() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        cluster.partition(&[C], &[D, E]);
+        cluster.run_for(from_millis(100));
+        let origin = cluster.take_snapshot(C).unwrap();
+        let replies = cluster.cut_one_way(Action::Drop, &[C], ANY);
+        (0..20).for_each(|_| _ = cluster.write(client, Y));
+        cluster.run_for(from_millis(100));
+        let fork = cluster.take_snapshot(C).unwrap();
+        cluster.restore_snapshot(origin);
+        cluster.remove_rules(&[replies]);
+        cluster.cut_power(B);
+        cluster.start_node(C);
+        let value = write_and_stop_a(cluster, client);
+        cluster.restore_data_disk(fork);
+        check_c_does_not_vote(cluster, client, value);
+    });
+}
+
+/// A marker that is overwritten, and does not keep the maximum, forgets the write.
+#[test]
+fn a_second_restore_of_one_snapshot_is_noticed_too() {
+    run_scenario(|cluster| {
+        let client = isolate_c(cluster);
+        let [first, second] = [(); 2].map(|()| cluster.take_snapshot(C).unwrap());
+        let value = write_and_stop_a(cluster, client);
+        cluster.restore_data_disk(first);
+        start_nodes(cluster, &[C]);
+        cluster.restore_data_disk(second);
+        check_c_does_not_vote(cluster, client, value);
+    });
+}
+
+/// A node that publishes only the stamps of intact replicas tells B nothing.
+#[test]
+fn a_replica_in_doubt_publishes_its_last_vote() {
+    run_scenario(|cluster| {
+        let client = isolate_c(cluster);
+        let machine = cluster.take_snapshot(C).unwrap();
+        let value = write_and_stop_a(cluster, client);
+        cluster.remove_markers(C);
+        start_nodes(cluster, &[C]);
+        cluster.cut_power(C);
+        start_nodes(cluster, &[B, C]);
+        assert_eq!(cluster.get_host_status(C).replicas[0].condition, ReplicaCondition::Copied);
+        cluster.restore_snapshot(machine);
+        check_c_does_not_vote(cluster, client, value);
+    });
+}
+
+/// If a cohort's stamp goes with its last replica, B and C revive the former membership.
+#[test]
+fn the_stamp_of_a_deleted_replica_is_still_published() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(F);
+        cluster.partition(&[C], &[E]);
+        cluster.cut_power(B);
+        let machine = cluster.take_snapshot(C).unwrap();
+        cluster.start_move(C, D);
+        cluster.wait_for_voters(&[A, B, D]);
+        cluster.run_until(TIMEOUT, |world| world.list_replicas(VOLUME, C).is_empty());
+        let value = write_and_stop_a(cluster, client);
+        [C, D, E].into_iter().for_each(|node| cluster.cut_power(node));
+        // So that B stays in the former config.
+        cluster.intercept(Action::Drop, ANY, &[B], |message| {
+            matches!(message, Message::Location(_) | Message::SearchResult(_))
+        });
+        start_nodes(cluster, &[B, C]);
+        cluster.restore_snapshot(machine);
+        check_c_does_not_vote(cluster, client, value);
+    });
+}
+
+/// A node that publishes only its directory's stamps leaves B without the write's.
+#[test]
+fn the_stamp_of_a_marker_is_relayed_to_later_peers() {
+    run_scenario(|cluster| {
+        let client = isolate_c(cluster);
+        let [data_disk, machine] = [(); 2].map(|()| cluster.take_snapshot(C).unwrap());
+        let value = write_and_stop_a(cluster, client);
+        cluster.restore_data_disk(data_disk);
+        start_nodes(cluster, &[B, C]);
+        assert_eq!(cluster.get_counters(C).replicas_lost, 1);
+        cluster.restore_snapshot(machine);
+        check_c_does_not_vote(cluster, client, value);
+    });
+}
+
+/// The same holds for a stamp that only a witness has shown.
+#[test]
+fn the_stamp_of_a_witness_is_relayed_to_later_peers() {
+    run_scenario(|cluster| {
+        let client = isolate_c(cluster);
+        let [first, second] = [(); 2].map(|()| cluster.take_snapshot(C).unwrap());
+        let value = cluster.write(client, X);
+        cluster.run_for(from_millis(2500));
+        cluster.restore_snapshot(first);
+        start_nodes(cluster, &[C]);
+        cluster.cut_power(A);
+        start_nodes(cluster, &[B]);
+        cluster.restore_snapshot(second);
+        check_c_does_not_vote(cluster, client, value);
+    });
+}
+
+/// Without the runtime marker, nothing shows this restore.
+#[test]
+fn a_restore_of_both_directories_is_noticed_without_a_reboot() {
+    run_scenario(|cluster| {
+        let client = isolate_c(cluster);
+        let machine = cluster.take_snapshot(C).unwrap();
+        let value = cluster.write(client, X);
+        cluster.cut_power(A);
+        cluster.restore_without_reboot(machine, true);
+        check_c_does_not_vote(cluster, client, value);
+    });
+}
+
+/// A marker that is only synced periodically loses the write's stamp.
+#[test]
+fn a_power_loss_hides_no_restore_to_an_earlier_start() {
+    run_scenario(|cluster| {
+        let client = isolate_c(cluster);
+        let data_disk = cluster.take_snapshot(C).unwrap();
+        cluster.restart(C);
+        let value = cluster.write(client, X);
+        cluster.cut_power(A);
+        cluster.restore_data_disk(data_disk);
+        check_c_does_not_vote(cluster, client, value);
+    });
+}
+
+/// The marker that a start on the snapshot creates has only the snapshot's stamps.
+#[test]
+fn a_new_marker_does_not_vouch_for_an_older_directory() {
+    run_scenario(|cluster| {
+        let client = isolate_c(cluster);
+        let [first, second] = [(); 2].map(|()| cluster.take_snapshot(C).unwrap());
+        let value = write_and_stop_a(cluster, client);
+        cluster.restore_data_disk(first);
+        cluster.remove_markers(C);
+        start_nodes(cluster, &[C]);
+        cluster.restore_data_disk(second);
+        check_c_does_not_vote(cluster, client, value);
+    });
+}
+
+/// If every start advances the evidence, the first one disqualifies the second.
+#[test]
+fn a_start_without_a_vote_disqualifies_no_other_copy() {
+    run_scenario(|cluster| {
+        cluster.attach_writer(A);
+        cluster.run_for(from_millis(1000));
+        cluster.intercept(Action::Drop, ANY, &[C], |it| matches!(it, Message::ToReplica(..)));
+        cluster.restart(C);
+        cluster.run_for(from_millis(100));
+        let original = cluster.take_snapshot(C).unwrap();
+        cluster.restart(C);
+        cluster.run_for(WITNESS_TIME);
+        cluster.restore_data_disk(original);
+        start_nodes(cluster, &[C]);
+        assert_eq!(cluster.get_counters(C).replicas_lost, 0);
+    });
+}
+
+/// If a disk has one stamp for all replicas, the old machine's learner advances it.
+#[test]
+fn the_votes_of_an_old_machines_new_replica_spare_its_successor() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let member = cluster.get_member(C);
+        let old_machine = cluster.take_snapshot(C).unwrap();
+        cluster.restart(C);
+        cluster.cut_power(B);
+        cluster.write(client, X);
+        cluster.run_for(WITNESS_TIME);
+        let new_machine = cluster.take_snapshot(C).unwrap();
+
+        cluster.restore_snapshot(old_machine);
+        start_nodes(cluster, &[C]);
+        assert!(matches!(get_condition(cluster, member), Some(ReplicaCondition::Lost(_))));
+        let other_volume = cluster.create_volumes(16 * 4096, &[vec![A, C, D]])[0];
+        let other_client = cluster.add_client(A, other_volume);
+        cluster.write(other_client, X);
+        cluster.run_for(WITNESS_TIME);
+
+        cluster.restore_snapshot(new_machine);
+        start_nodes(cluster, &[C]);
+        assert_eq!(get_condition(cluster, member), Some(ReplicaCondition::Intact));
+        cluster.write(client, Y);
+    });
+}
+
+/// The new replica joins a cohort that has voted since a rollback which nothing has shown yet.
+#[test]
+fn late_evidence_against_a_cohort_spares_a_member_that_joined_after_the_rollback() {
+    for is_restarted in [false, true] {
+        run_divergent_scenario(5, |cluster| {
+            let client = isolate_c(cluster);
+            let machine = cluster.take_snapshot(C).unwrap();
+            write_and_stop_a(cluster, client);
+            cluster.restore_snapshot(machine);
+            cluster.remove_all_rules();
+            start_nodes(cluster, &[B, C]);
+            cluster.write(client, Y);
+            let volume = cluster.create_volumes(16 * 4096, &[vec![B, C, D]])[0];
+            let member = cluster.list_replicas(volume, C)[0];
+            if is_restarted {
+                cluster.restart(C);
+            }
+            start_nodes(cluster, &[A]);
+            assert!(!cluster.get_host_status(C).incidents.is_empty());
+            assert_eq!(get_condition(cluster, member), Some(ReplicaCondition::Intact));
+
+            // It has moved to a cohort that the evidence does not contradict, and which is followed too.
+            let client = cluster.add_client(B, volume);
+            cluster.cut_power(D);
+            let data_disk = cluster.take_snapshot(C).unwrap();
+            cluster.write(client, X);
+            cluster.restore_without_reboot(data_disk, true);
+            start_nodes(cluster, &[C]);
+            assert_ne!(get_condition(cluster, member), Some(ReplicaCondition::Intact));
+        });
+    }
+}
+
+/// Restarts C, and creates a pending replica there before any other has voted.
+fn create_replica_in_new_start(cluster: &mut Cluster, volume: VolumeId) {
+    cluster.restart(C);
+    cluster.run_for(from_millis(20));
+    let reply = cluster.call_host(C, HostCall::CreateReplica { volume, required_bytes: 0 });
+    assert!(matches!(reply, Ok(Reply::Replica(_))), "{reply:?}");
+}
+
+#[test]
+fn hundreds_of_starts_keep_the_stamps_few_and_a_rollback_noticed() {
+    for keeps_replicas in [false, true] {
+        let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+        let client = cluster.attach_writer(F);
+        cluster.partition(&[C], &[D, E]);
+        cluster.run_for(from_millis(100));
+        let machine = cluster.take_snapshot(C).unwrap();
+        let isolation = cluster.partition(&[C], &[B]);
+        cluster.block_resync(&[B]);
+        let value = cluster.write_without(&[B], client, X);
+        cluster.cut_power(A);
+        for volume in (1000..1300).map(VolumeId) {
+            create_replica_in_new_start(cluster, volume);
+            if !keeps_replicas {
+                cluster.call_host(C, HostCall::DiscardPendingReplica(volume)).unwrap();
+            }
+        }
+        let heartbeats =
+            cluster.intercept(Action::Watch, &[C], &[B], |it| matches!(it, Message::Heartbeat(_)));
+        cluster.remove_rules(&isolation);
+        cluster.intercept(Action::Drop, ANY, &[C], |it| matches!(it, Message::ToReplica(..)));
+        cluster.run_for(TIMEOUT);
+        let counts = Vec::from_iter(cluster.get_matches(heartbeats).iter().map(|it| {
+            let Message::Heartbeat(heartbeat) = &it.message else { unreachable!() };
+            heartbeat.disks[0].stamps.len()
+        }));
+        let expected = if keeps_replicas { [4, 4] } else { [40, 2] };
+        assert_eq!([counts[0], *counts.last().unwrap()], expected);
+        cluster.restore_snapshot(machine);
+        check_c_does_not_vote(cluster, client, value);
+    }
+}
+
+#[test]
+fn a_backup_whose_cohort_the_marker_has_evicted_is_in_doubt() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    cluster.attach_writer(A);
+    let member = cluster.get_member(C);
+    let backup = cluster.take_snapshot(C).unwrap();
+    cluster.start_move(C, D);
+    cluster.run_until(TIMEOUT, |world| world.list_replicas(VOLUME, C).is_empty());
+    cluster.run_for(from_millis(500));
+    cluster.partition(&[C], &[A, B, D, E]);
+    for volume in (1000..1050).map(VolumeId) {
+        create_replica_in_new_start(cluster, volume);
+        cluster.call_host(C, HostCall::DiscardPendingReplica(volume)).unwrap();
+    }
+    cluster.restore_without_reboot(backup, true);
+    start_nodes(cluster, &[C]);
+    assert_eq!(get_condition(cluster, member), Some(ReplicaCondition::Copied));
+}

@@ -1,0 +1,64 @@
+# Evidence of a rollback describes votes
+
+## Problem
+
+In 0.2.0, markers and witnesses kept a position of the *disk*, and every start or learner advanced it. So a start on a copy, or an old machine that booted,
+disqualified the original. Aliases suppressed that, and so hid reverts. Former positions, a substitute position for a lost marker and `has_served` each patched the
+previous patch ([1](bug-start-on-copy-disqualifies-original.md), [2](bug-machine-revert-after-restore.md), [3](bug-machine-revert-after-lost-marker.md),
+[4](bug-unserved-boot-disqualifies-original.md), [5](bug-admitted-old-machine-disqualifies-successor.md)). Six regression cases still failed, and one of them lost a write.
+
+## The rule
+
+Only a vote advances evidence, and only that of the voter's cohort. `docs/rollbacks.md` has the details. A model of one cohort searched 11 steps of restores, swaps, marker losses,
+reboots and starts (1,036,723 states), with no avoidable miss and no false doubt. Each simpler rule that failed there is a scenario of `rollback_evidence.rs`.
+A second model showed that no quorum rule closes the remaining case and keeps P4, so none was built.
+
+The model has no encoding, no bounds and no upgrade. These were decided here.
+
+**Which cohort a new replica gets.** The model's rule is one cohort for each start. A host that starts 300 times and gets a lasting replica each time then has 300 cohorts on each of 8 disks.
+At about 125 bytes for a stored stamp, that is 300 KB in a record of 64 KiB, which every peer rewrites each second, and no cohort with replicas may be evicted.
+But a new cohort is only needed so that a replica's votes do not disqualify an *idle* cohort on another copy of the disk. If a cohort has voted in this start, that has happened already,
+and the new replica is one more member, which the model covers. So a busy disk keeps one cohort for life, and its heartbeats are as small as before. With four intact cohorts a replica joins an idle one.
+That can only cost a rebuild, and only if an old machine that no witness contradicts gets a replica. After 300 such starts a heartbeat has 4 stamps.
+
+The cost: a cohort's late evidence also reaches a member that joined after the rollback. It keeps its vote, as a replica that has continued does. After a restart, its volume gets an incident and a comparison that it did not need.
+
+**The stamp after a restart.** Saving the node record at each vote would make an acknowledgement dearer.
+
+| Option | Outcome |
+|---|---|
+| Save the stamps once a second | After a power loss, the node would know less than it has recovered, and miss a snapshot from that second |
+| The record names the cohorts that voted in the last start, and their stamp is the recovered position | Chosen. One record for each cohort and start. A snapshot taken after the last vote of a start can then count as lost once the node has restarted |
+| The same without exception | Wrong: a damaged WAL recovers a position one ring ahead, so a torn copy would disqualify its original. A start that finds damage keeps position 0 |
+
+**The marker.** A sector for each cohort makes the file 20 KiB. The idle probe reads a file's first and last block, so bad blocks between them would go unseen, and the page cache writes whole pages anyway.
+A record of 64 bytes lies within one sector, so it is as atomic, and 63 fit in one block.
+
+**40 cohorts, not 64 empty ones.** 8 disks of 40 cohorts, with 3 unchecked stamps for each of 4, are 416 stamps. A witness record holds 448.
+
+## Holes that the model does not show
+
+| Hole | Rule |
+|---|---|
+| A witness disqualifies a reverted machine. A later peer sees only the machine's own stamps, and the machine is reverted again | A node adopts its witnesses' stamps. The model's ideal observer leaves them out. `repeated_reverts` has the case |
+| The marker is lost, a start on a snapshot creates a new one, and the snapshot is restored in place again. The alias had covered that | A marker vouches for no directory whose last start precedes it |
+| An evicted cohort's backup meets no stamp | Eviction raises that same bound |
+| A start no longer advances the marker, so a power loss within 2 s of the first vote would hide a backup of any age | A cohort's first stamp of a start is synced before its reply |
+| A replica that keeps its vote after late evidence stays in a contradicted cohort, and every candidate drops its promise | It moves to a new cohort, and that is a vote of the old one. This replaces the second boot that such a start used to record |
+| A witness drops a superseded stamp while the verdict is not durable | The shard publishes its check only after that sync |
+
+## The upgrade
+
+The disk's id and each alias become cohorts, so the old markers and witness records are stamps as they stand. Intact replicas go under the published id, and copied ones under the disk's.
+0.2.0 applied the marker of any id to each replica that was old enough, so the first start repeats that check once. `upgraded_evidence` runs the released binary.
+
+## The runtime marker
+
+`/run/qvol-state` under systemd. A node that is run by hand uses `/dev/shm/qvol-UID`: `XDG_RUNTIME_DIR` differs between a login, `sudo` and cron, and a marker that the next start does not find is useless.
+The subdirectory is named after the node and its NBD socket, because tests and `qvol dev` run several nodes of one name on one machine.
+It does not stand in for a missing state marker: nothing shows that it is complete.
+
+## A bad sector in the marker
+
+An unreadable marker kept the disk closed for ever. At the third attempt it now counts as missing, if the catalog's copy on the same disk is readable. The replicas are then in doubt, and the file is replaced.
+A short error, or the outage of the whole state disk, still costs no replica.

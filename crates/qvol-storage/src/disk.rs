@@ -123,6 +123,8 @@ pub enum Request {
     /// Frees up to `length` bytes of data at or after `offset`, and returns their end as
     /// [`Response::Length`]. If there is no such data, it is a [`Request::Remove`].
     RemoveStep { file: FileId, offset: u64, length: u64 },
+    /// Returns the bytes that the file takes on the disk, as [`Response::Length`].
+    MeasureFile { file: FileId },
     /// Returns [`Response::Space`].
     MeasureSpace,
     /// Completes after `duration`, which wakes the event loop.
@@ -140,6 +142,7 @@ impl Request {
             | Self::Preallocate { file, .. }
             | Self::Truncate { file, .. }
             | Self::Remove { file }
+            | Self::MeasureFile { file }
             | Self::RemoveStep { file, .. } => Some(*file),
             Self::MeasureSpace | Self::Sleep { .. } => None,
         }

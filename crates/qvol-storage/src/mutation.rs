@@ -177,7 +177,7 @@ impl From<BlockRun> for Change {
 pub fn split_repairs(runs: Vec<BlockRun>) -> impl Iterator<Item = Change> {
     runs.into_iter().filter(|run| run.version > 0).flat_map(|run| {
         let blocks = run.get_blocks();
-        let step = if run.content == BlockContent::Zero { u64::MAX } else { MAX_ENTRY_BLOCKS };
+        let step = if run.get_payload_bytes() == 0 { u64::MAX } else { MAX_ENTRY_BLOCKS };
         (blocks.clone().step_by(step as usize))
             .map(move |start| run.slice(start..start.saturating_add(step).min(blocks.end)).into())
     })

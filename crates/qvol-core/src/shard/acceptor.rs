@@ -480,6 +480,8 @@ impl Replica {
                 disk.storage.append_recovered_entry(self.id, entry)
             };
             if result.is_err() {
+                // A shorter tail may make room for the entry's next attempt.
+                disk.storage.commit_entries(self.id, commit_index);
                 let report = ReplicaReport { is_stalled: true, ..self.build_report(context, disk) };
                 return Some(ReplicaReply::Report(report));
             }

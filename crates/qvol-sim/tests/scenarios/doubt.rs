@@ -192,9 +192,7 @@ fn recover_from_damaged_table(cluster: &mut Cluster) -> Member {
     source
 }
 
-/// An expected failure. See `journal/bug-recovery-copies-corrupt-range.md`.
 #[test]
-#[should_panic(expected = "the recovered volume is not writable")]
 fn a_large_volume_is_writable_after_a_recovery_from_a_copy_that_lost_its_map() {
     let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
     let mut cluster = Cluster::new(options, 1 << 40);

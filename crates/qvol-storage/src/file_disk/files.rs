@@ -35,6 +35,8 @@ use crate::{
 
 /// Linux's `IOV_MAX`.
 pub const MAX_IOVEC_COUNT: usize = 1024;
+/// The unit of `st_blocks`.
+const STAT_BLOCK_BYTES: u64 = 512;
 const MAX_WRITE_ATTEMPT_COUNT: u32 = 100;
 /// Below this much free space, `ENOSPC` is final.
 const MIN_RETRY_FREE_BYTES: u64 = 64 << 20;
@@ -216,6 +218,12 @@ impl Files {
                     _ => (file, self.remove(file)),
                 }
             }
+            Request::MeasureFile { file } => {
+                let status =
+                    self.directory.read_status(file).map_err(|it| convert_error(file, it))?;
+                let block_count = status.map_or(0, |status| status.st_blocks as u64);
+                return Ok(Response::Length(block_count * STAT_BLOCK_BYTES));
+            }
             Request::MeasureSpace => {
                 return self.measure_space().map_err(|error| convert_error("statvfs", error));
             }
@@ -307,8 +315,6 @@ impl Files {
     }
 
     fn measure_space(&self) -> io::Result<Response> {
-        /// The unit of `st_blocks`.
-        const STAT_BLOCK_BYTES: u64 = 512;
         let statistics = fstatvfs(&self.directory.handle)?;
         let mut capacity_bytes = statistics.f_blocks * statistics.f_frsize;
         let mut free_bytes = compute_free_bytes(&statistics);

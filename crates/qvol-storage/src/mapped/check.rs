@@ -1,4 +1,4 @@
-//! Walks all maps, to verify the allocator against them or to rebuild it. This blocks.
+//! Walks all maps, to verify the allocator against them. This blocks.
 
 use std::ops::Range;
 
@@ -12,7 +12,7 @@ use super::{
     map::{Map, Subtree, update::Node},
     replica::Replica,
     run::{Address, Run},
-    store::{Inventory, Store},
+    store::Store,
 };
 use crate::{Buffer, Disk, DiskError, FileId, blocking::read_sectors};
 
@@ -25,7 +25,7 @@ pub struct SpaceReport {
     pub unreadable_page_count: u64,
     /// Pages that verify, but hold other blocks or versions than their pointers say.
     pub inconsistent_page_count: u64,
-    /// Groups whose bitmaps are damaged. They are not used until they are rebuilt.
+    /// Groups whose bitmaps are damaged. All their blocks count as used once they are loaded.
     pub lost_group_count: u64,
     /// Blocks that are used or held although nothing refers to them.
     pub leaked_block_count: u64,
@@ -56,12 +56,12 @@ pub fn read_group(
 }
 
 /// The usage that the maps imply.
-struct Census {
+struct SpaceUsage {
     allocator: Allocator,
     report: SpaceReport,
 }
 
-impl Census {
+impl SpaceUsage {
     fn new(allocator: &Allocator) -> Self {
         Self { allocator: allocator.to_unused(), report: SpaceReport::default() }
     }
@@ -175,31 +175,19 @@ impl Census {
 /// The result is exact after a start, and when no checkpoint is due. Otherwise, what the next
 /// checkpoint frees counts as leaked. No checkpoint may be storing groups.
 pub fn check_space(disk: &mut impl Disk, store: &Store) -> Result<SpaceReport, DiskError> {
-    let mut census = Census::new(&store.allocator);
-    census.visit_replicas(disk, store)?;
+    let mut usage = SpaceUsage::new(&store.allocator);
+    usage.visit_replicas(disk, store)?;
     for &subtree in &store.inventory.garbage {
-        census.visit_tree(disk, &store.map, subtree, u64::MAX)?;
+        usage.visit_tree(disk, &store.map, subtree, u64::MAX)?;
     }
-    for addresses in store.state.replicas.values().flat_map(Replica::list_placed_addresses) {
-        census.hold(addresses, Class::Large);
+    let placed_addresses = store.state.replicas.values().flat_map(Replica::list_placed_addresses);
+    for addresses in placed_addresses.chain(store.tail_addresses.iter().cloned()) {
+        usage.hold(addresses, Class::Large);
     }
     for group in 0..store.allocator.get_group_count() {
-        census.compare_group(disk, &store.allocator, group)?;
+        usage.compare_group(disk, &store.allocator, group)?;
     }
-    Ok(census.report)
-}
-
-/// Frees all that no replica's map refers to, before anything is held. Returns false, and changes
-/// nothing, if a map is unreadable: its blocks would be freed while it may become readable again.
-pub fn rebuild_space(disk: &mut impl Disk, store: &mut Store) -> Result<bool, DiskError> {
-    let mut census = Census::new(&store.allocator);
-    census.visit_replicas(disk, store)?;
-    let Census { allocator, report } = census;
-    if report.is_clean() {
-        store.allocator = allocator;
-        store.inventory = Inventory { page_count: report.page_count, ..Inventory::default() };
-    }
-    Ok(report.is_clean())
+    Ok(usage.report)
 }
 
 /// Each location is a file and an offset in it.
@@ -234,7 +222,7 @@ pub fn locate_block(
             break;
         };
         if subtree.level == 0 {
-            runs.extend(decode_runs(&bytes, blocks.clone()));
+            runs.extend(decode_runs(&bytes, id, blocks.clone()));
             break;
         }
         subtree = subtree.get_child(find_pointer(&bytes, block).0);

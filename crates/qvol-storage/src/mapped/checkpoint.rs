@@ -19,10 +19,11 @@ use super::{
     archive::ARCHIVE_ID,
     extensions::Extensions,
     map::page::PageId,
-    placer::{Reservations, embed_unwritten_payloads},
+    placer::Reservations,
     purpose::{CheckpointIo, Purpose},
     run::{Address, Run},
-    store::{Store, StoredLayout, describe_lost_page},
+    store::{Inventory, Store, StoredLayout, describe_lost_page},
+    tails::Spill,
     transaction::Outcome,
     write_back::WriteBack,
 };
@@ -74,13 +75,13 @@ enum Stage {
 
 /// What ends with a checkpoint. Freeing all of it at once would take several milliseconds.
 #[derive(Default)]
-struct Remains {
+struct PendingFrees {
     overlays: Vec<btree_map::IntoValues<u64, Run>>,
     pages: Vec<(ReplicaId, PageId)>,
     holds: Vec<Range<Address>>,
 }
 
-impl Remains {
+impl PendingFrees {
     /// Returns whether nothing is left. A page leaves the cache before its address is reused.
     fn release_some(&mut self, store: &mut Store) -> bool {
         for _ in 0..MAX_CALL_COST {
@@ -113,9 +114,10 @@ struct Running {
     has_device_failed: bool,
     /// Damage that the checkpoint records, because it drops the evidence.
     damage: BTreeMap<ReplicaId, String>,
+    tail_addresses: Vec<Range<Address>>,
     space_pages: Vec<(u64, Bytes)>,
     frame: Vec<Bytes>,
-    remains: Remains,
+    pending_frees: PendingFrees,
     /// The work that was left when its progress was last taken.
     reported_count: usize,
 }
@@ -192,7 +194,7 @@ impl Checkpointer {
     /// Starts the next checkpoint if it is due. Returns the replicas whose deletion it covers.
     pub fn start(&mut self, now: Duration, store: &mut Store, wal: &Wal) -> Vec<ReplicaId> {
         let mut deleted_replicas = Vec::new();
-        let Some(closed) = self.closed.front() else { return deleted_replicas };
+        let Some(closed) = self.closed.front_mut() else { return deleted_replicas };
         if self.running.is_some()
             || now < self.retry_time
             || closed.end_sequence > wal.get_durable_sequence()
@@ -208,7 +210,9 @@ impl Checkpointer {
         }
         // It overwrites blocks in place.
         store.map.advance_revision();
-        let write_back = WriteBack::new(store, closed.generation, self.number + 1);
+        let spill =
+            Spill::new(&mut closed.state_image, closed.reservations.claimed_block_count, store);
+        let write_back = WriteBack::new(store, closed.generation, self.number + 1, spill);
         self.running = Some(Running {
             reported_count: write_back.get_remaining_count() + FINAL_CHANGE_COUNT,
             stage: Stage::WritingBack(Box::new(write_back)),
@@ -219,9 +223,10 @@ impl Checkpointer {
             has_failed: false,
             has_device_failed: false,
             damage: BTreeMap::new(),
+            tail_addresses: Vec::new(),
             space_pages: Vec::new(),
             frame: Vec::new(),
-            remains: Remains::default(),
+            pending_frees: PendingFrees::default(),
         });
         deleted_replicas
     }
@@ -252,7 +257,7 @@ impl Checkpointer {
             }
             match running.stage {
                 Stage::WritingBack(write_back) | Stage::SyncingData(write_back) => {
-                    write_back.into_changes().abandon(&mut store.allocator);
+                    write_back.into_parts().0.abandon(&mut store.allocator);
                     return None;
                 }
                 // A failed sync may have lost the writes.
@@ -304,15 +309,16 @@ impl Checkpointer {
         match mem::replace(&mut running.stage, Stage::Releasing) {
             Stage::WritingBack(write_back) => Stage::SyncingData(write_back),
             Stage::SyncingData(write_back) => {
-                let outcome = write_back.into_changes().into_outcome();
-                running.adopt_outcome(outcome, &self.closed[0], store)
+                let (changes, spill) = write_back.into_parts();
+                spill.mark_payloads(&mut self.closed[0].state_image);
+                running.adopt_outcome(changes.into_outcome(), &self.closed[0], store)
             }
             Stage::UpdatingGroups(_) => {
                 let pages = store.allocator.store_sections(&mut store.io_arena).into_iter();
                 running.space_pages.extend(pages.map(|(offset, page)| (offset, page.freeze())));
                 store.space.start_recording();
-                let builder =
-                    build_content(&mut self.closed[0], mem::take(&mut running.damage), store);
+                store.inventory.leaked_block_count += store.allocator.take_leaked_count();
+                let builder = build_content(&mut self.closed[0], running, store);
                 running.frame =
                     self.encode_frame(&builder, wal, running.wal_point, &mut store.io_arena);
                 self.abandoning = self.abandoning.take().map(|_| (builder, running.wal_point));
@@ -327,21 +333,27 @@ impl Checkpointer {
             Stage::WritingCopy { is_last: true } | Stage::Releasing => {
                 self.next_copy ^= 1;
                 store.space.finish_recording();
-                running.remains.holds.extend(self.closed[0].reservations.addresses.iter().cloned());
+                store.leaks.record_checkpoint(self.closed[0].generation);
+                mem::swap(&mut store.tail_addresses, &mut running.tail_addresses);
+                running.pending_frees.holds.append(&mut running.tail_addresses);
+                running
+                    .pending_frees
+                    .holds
+                    .extend(self.closed[0].reservations.addresses.iter().cloned());
                 Stage::Releasing
             }
         }
     }
 }
 
-/// Returns the mutations of a checkpoint: the image of `closed`, `damage`, and the current maps.
+/// Returns the mutations of a checkpoint: the image of `closed`, the damage, and the current maps.
 fn build_content(
     closed: &mut ClosedGeneration,
-    damage: BTreeMap<ReplicaId, String>,
+    running: &mut Running,
     store: &Store,
 ) -> FrameBuilder {
     let roots = store.state.replicas.values().map(|replica| replica.root);
-    let layout = StoredLayout {
+    let mut layout = StoredLayout {
         roots: roots.filter(|root| root.pointer.max_version > 0).collect(),
         archive_root: store.archive.get_replica().root,
         unarchived_ids: mem::take(&mut closed.unarchived_ids),
@@ -352,8 +364,9 @@ fn build_content(
         region_count: store.space.get_region_count(),
         extensions: closed.extensions.clone(),
     };
-    embed_unwritten_payloads(&mut closed.state_image, &store.unwritten_addresses);
-    let mut additions = build_damage_mutations(damage.into_iter().collect());
+    layout.extensions.tail_addresses.clone_from(&running.tail_addresses);
+    let mut additions =
+        build_damage_mutations(mem::take(&mut running.damage).into_iter().collect());
     additions.push(Mutation::RestoreLayout(layout.encode()));
     let mut builder = FrameBuilder::default();
     closed.state_image.iter().chain(&additions).for_each(|mutation| _ = builder.push(mutation));
@@ -427,7 +440,7 @@ impl Running {
                 write_back.is_finished() && !self.has_failed
             }
             Stage::UpdatingGroups(_) => self.update_groups(store),
-            Stage::Releasing => self.remains.release_some(store),
+            Stage::Releasing => self.pending_frees.release_some(store),
             _ => true,
         };
         while self.in_flight_count < depth
@@ -449,11 +462,11 @@ impl Running {
         for root in outcome.roots {
             let replica = store.state.replicas.get_mut(&root.replica);
             let overlay = replica.unwrap_or(store.archive.get_replica_mut()).replace_root(root);
-            self.remains.overlays.push(overlay.into_runs());
+            self.pending_frees.overlays.push(overlay.into_runs());
         }
         // What the old trees referred to will be reused.
         store.map.advance_revision();
-        self.remains.pages = outcome.old_pages;
+        self.pending_frees.pages = outcome.old_pages;
         for (subtree, id) in outcome.lost_pages {
             if subtree.replica != ARCHIVE_ID
                 && closed.salvaged_numbers.get(&subtree.replica) < Some(&id.number)
@@ -461,7 +474,11 @@ impl Running {
                 self.damage.insert(subtree.replica, describe_lost_page(&subtree));
             }
         }
-        store.inventory = outcome.inventory;
+        let leaked_block_count =
+            store.inventory.leaked_block_count + outcome.inventory.leaked_block_count;
+        store.inventory = Inventory { leaked_block_count, ..outcome.inventory };
+        store.leaks.record_usage(outcome.usage.values().flatten());
+        self.tail_addresses = outcome.tail_addresses;
         store.update_page_reserve();
         Stage::UpdatingGroups(outcome.usage)
     }
@@ -482,7 +499,7 @@ impl Running {
             for (addresses, is_used) in changes.drain(changes.len().saturating_sub(MAX_CALL_COST)..)
             {
                 allocator.set_used(addresses.clone(), is_used);
-                self.remains.holds.push(addresses);
+                self.pending_frees.holds.push(addresses);
                 cost += 1;
             }
             finished_groups.extend(changes.is_empty().then_some(group));

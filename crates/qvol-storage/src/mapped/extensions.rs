@@ -37,6 +37,9 @@ pub struct Extensions {
     pub features: BTreeSet<Feature>,
     /// Only for the roots that have a field.
     pub roots: BTreeMap<ReplicaId, RootFields>,
+    /// The blocks of the spilled payloads, in the order of their entries. See [`super::tails`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tail_addresses: Vec<std::ops::Range<u64>>,
 }
 
 impl Extensions {
@@ -49,6 +52,7 @@ impl Extensions {
         Self {
             features: BTreeSet::from_iter((!roots.is_empty()).then_some(Feature::Import)),
             roots,
+            tail_addresses: Vec::new(),
         }
     }
 

@@ -3,7 +3,7 @@
 //! From the bottom: the [`allocator`], which [`space`] supplies; the [`map`]; each [`replica`]'s
 //! overlays; then the [`placer`] for writes, [`query`] for reads, and the [`checkpoint`] with its
 //! [`write_back`]. None of them does I/O: they queue requests, and the [`engine`] runs those.
-//! See `docs/mapped-layout.md`.
+//! See `docs/storage.md`.
 
 mod allocator;
 mod archive;
@@ -11,6 +11,7 @@ mod check;
 mod checkpoint;
 mod engine;
 pub(crate) mod extensions;
+mod leaks;
 pub(crate) mod map;
 mod overlay;
 mod placer;
@@ -23,6 +24,7 @@ mod scan;
 mod space;
 mod staging;
 pub(crate) mod store;
+mod tails;
 mod transaction;
 mod write_back;
 

@@ -31,18 +31,6 @@ pub struct Reservations {
     pub claimed_block_count: u64,
 }
 
-/// Makes the checkpoint of `image` hold the payloads that did not reach their addresses.
-pub fn embed_unwritten_payloads(image: &mut [Mutation], unwritten_addresses: &RangeSet<Address>) {
-    for mutation in image {
-        let addresses = mutation.get_change().and_then(get_placed_addresses);
-        if addresses.is_some_and(|addresses| unwritten_addresses.overlaps(&addresses))
-            && let Some(payload) = mutation.get_payload_mut()
-        {
-            payload.placement = None;
-        }
-    }
-}
-
 pub struct Placer {
     /// Writes of at least this many blocks go straight to new space.
     min_extent_blocks: u64,

@@ -57,7 +57,9 @@ pub enum SpaceIo {
     Grow {
         regions: Range<u64>,
     },
-    Punch,
+    Punch {
+        region_count: u64,
+    },
 }
 
 impl RequestPurpose for Purpose {

@@ -148,6 +148,10 @@ impl Queries {
         }
     }
 
+    pub fn is_reading_page(&self, id: PageId) -> bool {
+        self.page_reads.contains_key(&id)
+    }
+
     /// Starts reading `page`, unless that is under way.
     pub fn read_page(&mut self, store: &mut Store, page: MissingPage, priority: Priority) {
         self.page_reads.entry(page.id).or_insert_with(|| {

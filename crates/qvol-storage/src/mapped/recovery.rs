@@ -1,6 +1,9 @@
 //! What a start reads: the checkpoint, the WAL, the free space and the roots. It writes nothing.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, RecordKey};
 use rangemap::RangeSet;
@@ -14,13 +17,14 @@ use super::{
         split_addresses,
     },
     archive::Archive,
-    check::{read_group, rebuild_space},
+    check::read_group,
     map::Map,
     overlay::get_placed_addresses,
     replica::Replica,
     run::Address,
     space::{Space, locate_regions},
     store::{Store, StoredLayout, describe_lost_page},
+    tails::read_spilled_payloads,
 };
 use crate::{
     Buffer, DATA_FILE_BLOCKS, Disk, DiskError, EngineOptions, FileId, OpenError,
@@ -39,8 +43,6 @@ use crate::{
 };
 
 const FILE_REGIONS: u64 = DATA_FILE_BLOCKS / REGION_BLOCKS;
-/// Finding leaked blocks reads all maps, so a start does that only for this fraction of the files.
-const LEAK_DIVISOR: u64 = 64;
 /// The groups in memory take this fraction of the size of the table cache.
 const GROUP_CACHE_DIVISOR: usize = 16;
 
@@ -53,8 +55,6 @@ pub struct Recovered {
     pub checkpoint: Option<StoredCheckpoint>,
     /// What the overlays and the tails hold.
     pub holds: Vec<Range<Address>>,
-    /// No block may be allocated for a guest until a checkpoint has stored the free space.
-    pub is_space_rebuilt: bool,
     pub file_lengths: BTreeMap<FileId, u64>,
 }
 
@@ -81,6 +81,8 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
             (state, layout, header, disk.generate_salt()?)
         }
     };
+    let tail_addresses = layout.extensions.tail_addresses.clone();
+    read_spilled_payloads(disk, &mut state, &tail_addresses)?;
     let map = Map::new(salt, MemoryBudget::new(options).create_table_cache());
     let mut archive = Archive::new(layout.archive_root);
     let archived = archive.read_tombstones(disk, &map)?;
@@ -108,7 +110,8 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
     let (wal, keeps_wal) = old_wal.resume(disk, &replayed, options.wal_bytes)?;
 
     let placed_addresses =
-        Vec::from_iter(replayed.state.replicas.values().flat_map(Replica::list_placed_addresses));
+        replayed.state.replicas.values().flat_map(Replica::list_placed_addresses);
+    let placed_addresses = Vec::from_iter(placed_addresses.chain(tail_addresses.iter().cloned()));
     let placed_ends =
         placed_addresses.iter().map(|addresses| addresses.end.div_ceil(REGION_BLOCKS));
     let region_count = placed_ends.fold(layout.region_count, u64::max);
@@ -121,6 +124,8 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
         allocator: read_allocator(disk, &layout)?,
         space: Space::new(wal.get_capacity(), group_count, region_count),
         inventory: layout.inventory,
+        leaks: <_>::default(),
+        tail_addresses,
         moves_hot_blocks: options.moves_hot_blocks,
         unwritten_addresses: RangeSet::new(),
         io_arena: Arena::for_wal(options.wal_bytes),
@@ -137,27 +142,11 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
     verify_roots(disk, &mut store)?;
     verify_sparse_files(disk, &mut store, &file_lengths)?;
     store.allocator.extend_groups(region_count.div_ceil(GROUP_REGIONS));
-    for (group, _) in
-        placed_addresses.into_iter().flat_map(|all| split_addresses(all, GROUP_BLOCKS))
-    {
-        if store.allocator.needs_loading(group) {
-            let page = read_group(disk, &store.allocator, group)?;
-            store.allocator.load_group(group, &page);
-        }
-    }
-    let is_space_rebuilt = needs_rebuild(&store) && rebuild_space(disk, &mut store)?;
+    load_groups(disk, &mut store, placed_addresses)?;
     let holds = restore_holds(&mut store);
     store.update_page_reserve();
     let defective_ranges = keeps_wal.then_some(defective_ranges);
-    Ok(Recovered {
-        store,
-        wal,
-        defective_ranges,
-        checkpoint,
-        holds,
-        is_space_rebuilt,
-        file_lengths,
-    })
+    Ok(Recovered { store, wal, defective_ranges, checkpoint, holds, file_lengths })
 }
 
 /// Returns the bytes that the data files lack to hold `region_count` regions.
@@ -172,10 +161,9 @@ pub fn list_missing_bytes(
     })
 }
 
-/// Returns the bytes of the data file `index`, of `length` bytes, that are in no backed region. A crash
-/// while the file grew or shrank may have left them allocated.
-pub fn list_unbacked_bytes(allocator: &Allocator, index: u8, length: u64) -> Vec<Range<u64>> {
-    let mut bytes = RangeSet::from_iter((length > 0).then_some(0..length));
+/// Returns the bytes of the backed regions in the data file `index`.
+pub fn list_backed_bytes(allocator: &Allocator, index: u8) -> RangeSet<u64> {
+    let mut bytes = RangeSet::new();
     let first_group = u64::from(index) * FILE_REGIONS / GROUP_REGIONS;
     for group in
         first_group..allocator.get_group_count().min(first_group + FILE_REGIONS / GROUP_REGIONS)
@@ -185,12 +173,12 @@ pub fn list_unbacked_bytes(allocator: &Allocator, index: u8, length: u64) -> Vec
             let count = u64::from((summary.backed_regions.get() >> start).trailing_ones());
             let number = group * GROUP_REGIONS + start;
             if count > 0 {
-                bytes.remove(locate_regions(number..number + count).1);
+                bytes.insert(locate_regions(number..number + count).1);
             }
             start += count + 1;
         }
     }
-    bytes.into_iter().collect()
+    bytes
 }
 
 fn restore_roots(mut state: State<Replica>, layout: &StoredLayout) -> State<Replica> {
@@ -238,10 +226,32 @@ fn verify_roots(disk: &mut impl Disk, store: &mut Store) -> Result<(), DiskError
     Ok(())
 }
 
-fn needs_rebuild(store: &Store) -> bool {
+/// Loads the groups of `placed_addresses`, and adds the lost groups to the leaked blocks.
+fn load_groups(
+    disk: &mut impl Disk,
+    store: &mut Store,
+    placed_addresses: Vec<Range<Address>>,
+) -> Result<(), DiskError> {
     let Store { allocator, inventory, .. } = store;
-    (0..allocator.get_group_count()).any(|group| allocator.get_summary(group).is_lost != 0)
-        || inventory.leaked_block_count > allocator.get_backed_block_count() / LEAK_DIVISOR
+    let summaries = (0..allocator.get_group_count()).map(|group| allocator.get_summary(group));
+    let lost_summaries = summaries.filter(|summary| summary.is_lost != 0);
+    let lost_count = lost_summaries.map(|it| it.get_backed_region_count() * REGION_BLOCKS).sum();
+    inventory.leaked_block_count = inventory.leaked_block_count.max(lost_count);
+    let mut lost_groups = BTreeSet::new();
+    for (group, addresses) in
+        placed_addresses.into_iter().flat_map(|all| split_addresses(all, GROUP_BLOCKS))
+    {
+        if allocator.needs_loading(group) {
+            let page = read_group(disk, allocator, group)?;
+            lost_groups.extend((!allocator.load_group(group, &page)).then_some(group));
+        }
+        // No map refers to them yet.
+        if lost_groups.contains(&group) {
+            allocator.set_used(addresses.clone(), false);
+            allocator.release(addresses);
+        }
+    }
+    Ok(())
 }
 
 /// Holds the payloads that the WAL and the checkpoint's tails refer to. One whose blocks are in use
@@ -268,6 +278,11 @@ fn restore_holds(store: &mut Store) -> Vec<Range<Address>> {
             }
         }
     }
+    store.tail_addresses.retain(|addresses| {
+        let was_free = store.allocator.restore_hold(addresses.clone(), Class::Map);
+        has_conflict |= !was_free;
+        was_free
+    });
     if has_conflict {
         store.report_disk_defect("the checkpoint is older than the WAL");
     }

@@ -114,15 +114,13 @@ impl Replica {
 
     /// Counts the blocks of data in the overlays and the tail that have no address.
     pub fn count_unplaced_blocks(&self) -> u64 {
+        let runs = self.list_overlay_runs().filter(|run| run.get_addresses().is_none());
+        runs.map(Run::get_data_block_count).sum::<u64>() + self.count_unplaced_tail_blocks()
+    }
+
+    pub fn count_unplaced_tail_blocks(&self) -> u64 {
         let payloads = self.tail.values().filter_map(|(_, change)| change.get_payload());
-        let tail_count = payloads.map(|payload| payload.checksums.len() as u64);
-        let count: u64 =
-            self.list_overlay_runs().map(Run::get_data_block_count).chain(tail_count).sum();
-        count
-            - self
-                .list_placed_addresses()
-                .map(|addresses| addresses.end - addresses.start)
-                .sum::<u64>()
+        payloads.filter(|it| it.placement.is_none()).map(|it| it.checksums.len() as u64).sum()
     }
 
     fn list_overlay_runs(&self) -> impl Iterator<Item = &Run> {

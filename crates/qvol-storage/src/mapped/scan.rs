@@ -93,16 +93,10 @@ fn scan_changes(
         if run.get_data_block_count() > remaining_count {
             run = run.slice(&(0..run.blocks.start + remaining_count));
         }
-        // A lost page can stand for gigabytes, and the receiver handles corrupt blocks one by one.
-        let max_end = run.blocks.start + MAX_RESULT_COUNT as u64;
-        let is_cut = run.content == Content::Corrupt && run.blocks.end > max_end;
-        if is_cut {
-            run.blocks.end = max_end;
-        }
         remaining_count -= run.get_data_block_count();
         let end = run.blocks.end;
         push_run(&mut runs, run);
-        let is_full = is_cut || remaining_count == 0 || runs.len() >= MAX_RESULT_COUNT;
+        let is_full = remaining_count == 0 || runs.len() >= MAX_RESULT_COUNT;
         if is_full { ControlFlow::Break(end) } else { ControlFlow::Continue(()) }
     })?;
     Ok(Scan::Runs(runs, end))

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, DiskSpace};
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, DiskSpace, MAX_ENTRY_BLOCKS};
 use rangemap::RangeSet;
 
 use super::{
@@ -28,8 +28,8 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 const SPARE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the space that the start after a crash has to punch.
 const MAX_PUNCHED_REGION_COUNT: u64 = 1024;
-/// Of one replica that is in step with its controller.
-const MAX_TAIL_BYTES: u64 = 4 << 20;
+/// A checkpoint embeds at most this many blocks if it can spill the others, which are written only once.
+const MAX_EMBEDDED_BLOCK_COUNT: u64 = 256;
 const MAX_GROUP_READ_COUNT: usize = 32;
 const EVICTION_STEP_COUNT: usize = 8;
 
@@ -77,6 +77,8 @@ pub struct Space {
     recent_spare_count: (Duration, u64),
     surplus_count: u64,
     punches: RangeSet<u64>,
+    /// The regions that were given up and are not punched yet. They still count as free.
+    released_count: u64,
     punch_stage: PunchStage,
     /// A checkpoint has outgrown its file, and the file system is full.
     is_checkpoint_blocked: bool,
@@ -95,6 +97,22 @@ impl Space {
 
     pub fn request_measurement(&mut self) {
         self.measurement_time = Duration::ZERO;
+    }
+
+    pub fn get_claimed_block_count(&self) -> u64 {
+        self.claimed_block_count
+    }
+
+    /// Returns the space that each checkpoint file reserves. It holds at least the largest entry.
+    pub fn get_checkpoint_block_count(&self) -> u64 {
+        (self.wal_bytes / 4).div_ceil(BLOCK_BYTES).max(MAX_ENTRY_BLOCKS + 16)
+    }
+
+    /// Returns the blocks of payloads that a checkpoint can embed: those of its file that the metadata
+    /// leaves, and one copy's share of what the data files leave free.
+    fn get_embeddable_count(&self) -> u64 {
+        (self.get_checkpoint_block_count() * 3 / 4).max(MAX_ENTRY_BLOCKS)
+            + self.file_system_free_bytes.min(self.wal_bytes) / 2 / BLOCK_BYTES
     }
 
     pub fn add_claim(&mut self, block_count: u64) {
@@ -126,7 +144,7 @@ impl Space {
     }
 
     /// Returns how many more blocks of new data fit.
-    fn get_free_block_count(&self, allocator: &Allocator) -> u64 {
+    pub fn get_free_block_count(&self, allocator: &Allocator) -> u64 {
         self.get_unallocated_count(allocator)
             .saturating_sub(self.get_required_count() + get_map_reserve_count(allocator))
     }
@@ -141,11 +159,36 @@ impl Space {
         self.get_unallocated_count(allocator) < self.page_reserve_count / 2
     }
 
-    /// Whether both copies of a checkpoint could hold the longest tails of `replica_count` replicas.
-    /// A full disk has no spare region to give up for them.
-    pub fn has_room_for_tails(&self, replica_count: usize) -> bool {
-        replica_count as u64 * MAX_TAIL_BYTES
-            <= self.wal_bytes / 4 + self.file_system_free_bytes / 2
+    /// Returns the free blocks that tails of `tail_count` blocks need beside their claims. What no
+    /// checkpoint can embed is spilled, and takes its space twice, because two checkpoints overlap.
+    pub fn count_excess_blocks(&self, tail_count: u64) -> u64 {
+        tail_count.saturating_sub(self.get_embeddable_count())
+    }
+
+    /// Whether a checkpoint that embeds `embedded_count` blocks so far spills the next `block_count`.
+    /// Its end releases `ending_count` blocks of claims and of earlier spills.
+    pub fn should_spill(
+        &self,
+        allocator: &Allocator,
+        block_count: u64,
+        embedded_count: u64,
+        ending_count: u64,
+    ) -> bool {
+        let count = embedded_count + block_count;
+        let required_count = block_count + self.page_reserve_count / 2;
+        let is_worthwhile =
+            count > MAX_EMBEDDED_BLOCK_COUNT.min(self.get_checkpoint_block_count() / 4);
+        let leaves_claims = allocator.get_total().block_count + ending_count
+            >= self.claimed_block_count + required_count;
+        allocator.get_loaded().block_count >= required_count
+            && ((is_worthwhile && leaves_claims) || count > self.get_embeddable_count())
+    }
+
+    /// Whether the claims rely on space that the files can still get, and another program could take.
+    pub fn is_growth_late(&self, allocator: &Allocator) -> bool {
+        allocator.get_total().block_count < self.get_required_count()
+            && self.get_growable_region_count(self.released_count) > 0
+            && !self.is_failing
     }
 
     /// Whether the map has taken half of what is kept for it. The rest is left to overwrites.
@@ -189,7 +232,7 @@ impl Space {
         }
     }
 
-    /// Returns whether the group is loaded or lost. If not, its read is started when there is room.
+    /// Returns whether the group is loaded. If not, its read is started when there is room.
     pub fn load_group(
         &mut self,
         allocator: &mut Allocator,
@@ -200,8 +243,9 @@ impl Space {
         if !allocator.needs_loading(group) {
             return true;
         }
-        if summary.used_block_count == 0 {
-            return allocator.load_group(group, &[]);
+        if !summary.has_page() {
+            allocator.load_group(group, &[]);
+            return true;
         }
         if self.has_read_room() && self.loading_groups.insert(group) {
             let offset = group::get_group_offset(group, summary.get_page().slot);
@@ -241,7 +285,7 @@ impl Space {
         let growable_count =
             match !self.has_checkpoint && total.block_count < self.get_required_count() {
                 true => self.file_system_free_bytes / REGION_BYTES,
-                false => self.get_growable_region_count(),
+                false => self.get_growable_region_count(0),
             };
         let growable_count = growable_count.min(self.get_step_region_count());
         let (io, request) = if now >= self.measurement_time {
@@ -270,10 +314,10 @@ impl Space {
         let mut parts = split_addresses(regions.start..end, DATA_FILE_BLOCKS / REGION_BLOCKS);
         let (_, regions) = parts.next().expect("the range is not empty");
         self.punches.remove(regions.clone());
+        let io = SpaceIo::Punch { region_count: regions.end - regions.start };
         let (file, bytes) = locate_regions(regions);
         self.is_resizing = true;
-        requests
-            .push((Purpose::Space(SpaceIo::Punch), Request::Punch { file, ranges: vec![bytes] }));
+        requests.push((Purpose::Space(io), Request::Punch { file, ranges: vec![bytes] }));
     }
 
     pub fn finish_io(&mut self, io: SpaceIo, result: DiskResult, allocator: &mut Allocator) {
@@ -287,7 +331,7 @@ impl Space {
                 {
                     tracing::error!(
                         group,
-                        "a page of the file `space` is damaged; the next start rebuilds it"
+                        "a page of the file `space` is damaged, so its blocks count as used"
                     );
                 }
             }
@@ -308,11 +352,16 @@ impl Space {
                     self.file_system_free_bytes = 0;
                 }
                 // The file system may have allocated a part.
-                if let SpaceIo::Grow { regions } = io {
-                    self.punches.insert(regions);
+                match io {
+                    SpaceIo::Grow { regions } => self.punches.insert(regions),
+                    SpaceIo::Punch { region_count } => {
+                        self.released_count = self.released_count.saturating_sub(region_count);
+                    }
+                    _ => {}
                 }
             }
-            (SpaceIo::Measure | SpaceIo::Punch, Ok(_)) => {}
+            (SpaceIo::Punch { region_count }, Ok(_)) => self.record_released_regions(region_count),
+            (SpaceIo::Measure, Ok(_)) => {}
         }
     }
 
@@ -321,12 +370,22 @@ impl Space {
     }
 
     fn get_unallocated_count(&self, allocator: &Allocator) -> u64 {
-        allocator.get_total().block_count + self.get_growable_region_count() * REGION_BLOCKS
+        allocator.get_total().block_count
+            + self.get_growable_region_count(self.released_count) * REGION_BLOCKS
     }
 
-    /// The rest is left to checkpoints with long tails, and to the directory's small files.
-    fn get_growable_region_count(&self) -> u64 {
-        self.file_system_free_bytes.saturating_sub(self.wal_bytes) / REGION_BYTES
+    /// Counts `punched_count` more regions as free. The rest is left to the directory's small files.
+    fn get_growable_region_count(&self, punched_count: u64) -> u64 {
+        let free_bytes = self.file_system_free_bytes + punched_count * REGION_BYTES;
+        free_bytes.saturating_sub(self.wal_bytes) / REGION_BYTES
+    }
+
+    /// Follows the punch, or the reuse, of `region_count` regions of `punches`. No measurement has
+    /// seen that yet.
+    fn record_released_regions(&mut self, region_count: u64) {
+        let count = region_count.min(self.released_count);
+        self.released_count -= count;
+        self.file_system_free_bytes += count * REGION_BYTES;
     }
 
     fn get_step_region_count(&self) -> u64 {
@@ -344,6 +403,9 @@ impl Space {
         let regions = allocator.find_unbacked_regions(region_count);
         let groups = allocator.get_group_count()..regions.end.div_ceil(GROUP_REGIONS);
         let (io, (file, bytes)) = if groups.is_empty() {
+            let parts = self.punches.overlapping(&regions);
+            let count = parts.map(|it| it.end.min(regions.end) - it.start.max(regions.start)).sum();
+            self.record_released_regions(count);
             self.punches.remove(regions.clone());
             (SpaceIo::Grow { regions: regions.clone() }, locate_regions(regions))
         } else {
@@ -389,6 +451,7 @@ impl Space {
                     self.punches.insert(number..number + 1);
                     self.punch_stage = PunchStage::Unrecorded;
                     self.surplus_count -= 1;
+                    self.released_count += 1;
                 }
                 Err(group) if self.load_group(allocator, group, requests) => {}
                 _ => return,

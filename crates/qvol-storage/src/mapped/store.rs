@@ -1,6 +1,6 @@
 //! The layers that the write path, the queries and the checkpoint work on.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use qvol_core::{ReplicaId, VolumeId};
@@ -11,6 +11,7 @@ use super::{
     allocator::{Allocator, group::StoredPage},
     archive::Archive,
     extensions::Extensions,
+    leaks::LeakCollector,
     map::{Map, MissingPage, PageLoss, Subtree},
     purpose::Requests,
     replica::Replica,
@@ -68,6 +69,9 @@ pub struct Store {
     pub allocator: Allocator,
     pub space: Space,
     pub inventory: Inventory,
+    pub leaks: LeakCollector,
+    /// Held for the payloads that the last checkpoint has spilled.
+    pub tail_addresses: Vec<Range<Address>>,
     /// See [`crate::EngineOptions::moves_hot_blocks`].
     pub moves_hot_blocks: bool,
     /// The addresses of the payloads that the WAL is to write beside itself, or has failed to.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, MAX_ENTRY_BLOCKS, ReplicaId, compute_checksum};
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, MAX_ENTRY_BLOCKS, ReplicaId};
 
 use super::{
     allocator::{
@@ -38,6 +38,7 @@ const MAX_SKIPPED_GAP_COUNT: usize = 512;
 #[derive(Default)]
 pub struct Outcome {
     pub roots: Vec<Subtree>,
+    /// Its leaked blocks are only those of this write-back.
     pub inventory: Inventory,
     /// By group: addresses, and whether the maps refer to them now.
     pub usage: BTreeMap<u64, Vec<(Range<Address>, bool)>>,
@@ -45,6 +46,8 @@ pub struct Outcome {
     pub old_pages: Vec<(ReplicaId, PageId)>,
     /// Pages of replicas that were lost, and whose blocks are now stored as corrupt or are outdated.
     pub lost_pages: Vec<(Subtree, PageId)>,
+    /// The blocks of the spilled payloads. They are held, and no map refers to them.
+    pub tail_addresses: Vec<Range<Address>>,
 }
 
 /// Adjacent blocks that one request will write.
@@ -81,6 +84,7 @@ fn push_range(ranges: &mut Vec<Range<Address>>, addresses: Range<Address>) {
 impl Changes {
     /// `number` is that of the checkpoint.
     pub fn new(number: u64, inventory: Inventory, moves_hot_blocks: bool) -> Self {
+        let inventory = Inventory { leaked_block_count: 0, ..inventory };
         let outcome = Outcome { inventory, ..Outcome::default() };
         Self { number: number as u32, outcome, moves_hot_blocks, ..Self::default() }
     }
@@ -202,6 +206,20 @@ impl Writer<'_> {
                 .for_each(|pointer| self.discard_subtree(subtree.get_child(pointer))),
         }
         true
+    }
+
+    /// Writes a payload of a tail to any free blocks, of which there are enough.
+    pub fn spill_payload(&mut self, mut bytes: Bytes) {
+        while !bytes.is_empty() {
+            // They are as short-lived as pages.
+            let addresses =
+                self.allocator.allocate_blocks(Class::Map, bytes.len() as u64 / BLOCK_BYTES);
+            let addresses = addresses.expect("the caller has counted the free blocks");
+            let part = bytes.split_to((addresses.end - addresses.start) as usize * BLOCK_SIZE);
+            self.changes.write(Self::PAGE_STREAM, addresses.start, part);
+            push_range(&mut self.changes.holds, addresses.clone());
+            push_range(&mut self.changes.outcome.tail_addresses, addresses);
+        }
     }
 
     fn request_page(&mut self, subtree: &Subtree, id: PageId, is_garbage: bool) {
@@ -363,7 +381,7 @@ impl Transaction for Writer<'_> {
             self.allocate(Class::Map, 1)
         };
         let Some(addresses) = addresses else { return summary };
-        let id = PageId::new(addresses.clone(), compute_checksum(&bytes), number);
+        let id = PageId::from_page(addresses.clone(), &bytes);
         self.map.insert_page(replica, id, &bytes);
         self.changes.outcome.inventory.page_count += id.get_copy_count() as u64;
         let bytes = bytes.freeze();

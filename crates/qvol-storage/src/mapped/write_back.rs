@@ -12,6 +12,7 @@ use super::{
     },
     purpose::CheckpointIo,
     store::Store,
+    tails::Spill,
     transaction::{Changes, Writer},
 };
 use crate::{Buffer, PageErrors, Request, replica_log::Generation};
@@ -38,11 +39,12 @@ pub struct WriteBack {
     garbage_page_count: usize,
     /// The result of [`Changes::get_freed_counts`] before any garbage was freed.
     base_counts: Option<(usize, usize)>,
+    spill: Spill,
     changes: Changes,
 }
 
 impl WriteBack {
-    pub fn new(store: &Store, generation: Generation, number: u64) -> Self {
+    pub fn new(store: &Store, generation: Generation, number: u64, spill: Spill) -> Self {
         let (mut waiting_replicas, mut remaining_count) = (Vec::new(), 0);
         for replica in store.list_trees() {
             if let Some(overlay) = replica.get_overlay(generation) {
@@ -57,6 +59,7 @@ impl WriteBack {
             remaining_count,
             garbage_page_count: 0,
             base_counts: None,
+            spill,
             changes: Changes::new(
                 number,
                 store.inventory.clone(),
@@ -77,14 +80,15 @@ impl WriteBack {
         self.changes.pop_request()
     }
 
-    pub fn into_changes(self) -> Changes {
-        self.changes
+    pub fn into_parts(self) -> (Changes, Spill) {
+        (self.changes, self.spill)
     }
 
     /// Whether it has no request left to start.
     pub fn is_finished(&self) -> bool {
         self.updates.is_empty()
             && self.waiting_replicas.is_empty()
+            && self.spill.is_finished()
             && !self.has_garbage_to_free()
             && self.changes.get_queued_count() == 0
     }
@@ -125,8 +129,22 @@ impl WriteBack {
             }
         }
         if self.updates.is_empty() && self.waiting_replicas.is_empty() {
-            self.changes.flush_writes();
+            self.spill_tails(store, max_queued_count);
+            if self.spill.is_finished() {
+                self.changes.flush_writes();
+            }
             self.free_garbage(store);
+        }
+    }
+
+    /// Follows the updates, whose pages and data have no other place.
+    fn spill_tails(&mut self, store: &mut Store, max_queued_count: usize) {
+        let Store { map, allocator, space, .. } = store;
+        while self.changes.get_queued_count() < max_queued_count
+            && let Some(bytes) = self.spill.pop_payload(space, allocator)
+        {
+            let changes = &mut self.changes;
+            Writer { changes, map, allocator, may_overwrite: false }.spill_payload(bytes);
         }
     }
 
@@ -139,7 +157,9 @@ impl WriteBack {
     ) {
         let mut copies = store.map.verify_copies(&page.subtree, page.id, bytes);
         if is_garbage && copies.is_empty() {
-            tracing::error!("a freed page of a map is unreadable; the next start frees its blocks");
+            tracing::error!(
+                "a freed page of a map is unreadable, so its blocks are leaked for now"
+            );
             store.map.mark_lost(page.id, PageLoss::Final);
         } else if !is_garbage && copies.len() < page.id.get_copy_count() {
             store.report_bad_page(page, &errors, copies.is_empty());

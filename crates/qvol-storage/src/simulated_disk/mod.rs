@@ -371,6 +371,10 @@ impl SimulatedDisk {
             }
             Request::Truncate { file, length } => self.truncate_file(file, length),
             Request::Remove { file } => _ = self.files.remove(&file),
+            Request::MeasureFile { file } => {
+                let page_count = self.files.get(&file).map_or(0, |file| file.pages.len() as u64);
+                return Ok(Response::Length(page_count * BLOCK_BYTES));
+            }
             Request::MeasureSpace => {
                 let capacity_bytes = self.options.capacity_bytes;
                 return Ok(Response::Space { capacity_bytes, free_bytes: self.get_free_bytes() });

@@ -189,24 +189,24 @@ fn damaged_free_space_is_rebuilt_and_costs_no_replica() {
         harness.checkpoint();
         assert_clean(&mut harness);
     }
-    assert_clean(&mut create_with_two_levels().restart(|disk| disk.remove_file(FileId::Space)));
+    let mut harness = create_with_two_levels().restart(|disk| disk.remove_file(FileId::Space));
+    harness.checkpoint();
+    assert_clean(&mut harness);
 }
 
 #[test]
-fn blocks_below_a_lost_page_are_freed_by_the_start_after_its_deletion() {
+fn blocks_below_a_lost_page_are_freed_after_its_deletion() {
     let mut harness = create_with_two_levels();
     let (file, offset) = harness.locate_block(FIRST, 0).pages[0];
     let mut harness = harness.restart(|disk| {
         (0..2).for_each(|copy| disk.corrupt_byte(file, offset + copy * 4096 + 40));
     });
+    let old_bytes = get_used_bytes(&harness);
     harness.delete_replica(FIRST);
     harness.checkpoint();
-    assert!(harness.check_space().leaked_block_count > SCATTERED_COUNT);
-    let old_bytes = get_used_bytes(&harness);
-    let mut harness = harness.restart(|_| {});
     assert_clean(&mut harness);
     assert!(old_bytes - get_used_bytes(&harness) > SCATTERED_COUNT * 4096);
-    assert_damage(harness, &[]);
+    assert_damage(harness.restart(|_| {}), &[]);
 }
 
 #[test]

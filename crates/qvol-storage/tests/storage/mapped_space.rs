@@ -21,7 +21,7 @@ const MIB: u64 = 1 << 20;
 /// Of a volume of 200 GB.
 const VOLUME_BLOCKS: u64 = 200 << 18;
 
-fn create_harness(wal_bytes: u64) -> Harness {
+pub fn create_harness(wal_bytes: u64) -> Harness {
     Harness::create(EngineOptions { wal_bytes, ..EngineOptions::for_simulation() })
 }
 
@@ -97,7 +97,7 @@ fn list_changes(harness: &mut Harness, version: u64) -> Vec<BlockRun> {
 }
 
 /// Writes to the first replica until the disk refuses. Returns how many blocks it took.
-fn fill_disk(harness: &mut Harness) -> u64 {
+pub fn fill_disk(harness: &mut Harness) -> u64 {
     let mut end = 0;
     // Each checkpoint returns some of what was set aside for it.
     for block_count in [64, 64, 1, 1] {
@@ -369,9 +369,7 @@ fn checkpoint_with_long_tails_takes_the_space_of_spare_regions() {
     assert_eq!(harness.restart(|_| {}).get_tail(SECOND), tail);
 }
 
-/// An expected failure. See `journal/bug-mapped-checkpoint-outgrew-its-reserve.md`.
 #[test]
-#[should_panic(expected = "the checkpoint waits for space")]
 fn checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system() {
     let options = EngineOptions { min_extent_blocks: u64::MAX, ..EngineOptions::for_simulation() };
     let mut harness = Harness::create(options);
@@ -381,6 +379,9 @@ fn checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system()
     for replica in (10..14).map(qvol_core::ReplicaId) {
         harness.create_replica(replica).unwrap();
         for index in 1..=12 {
+            // As a shard does.
+            harness.request_sync();
+            harness.run_until(Harness::has_credit);
             harness.append_entry(replica, build_entry(index, build_write(0..64, index))).unwrap();
         }
     }

@@ -176,8 +176,7 @@ fn full_disk_takes_overwrites_as_entries_and_as_repairs() {
     }
     harness.checkpoint();
     assert!(harness.get_space().is_full);
-    // Longer tails than these would outgrow the mapped layout's checkpoint.
-    assert!(!harness.accepts_overwrites());
+    assert!(harness.accepts_overwrites());
     for (replica, first_block, expected) in
         [(FIRST, 0, Ok(())), (SECOND, hole, Err(StorageError::NoSpace))]
     {

@@ -26,5 +26,5 @@ def discards_on_stale_member():
     write_blocks(client, [it + distance for it in offsets for distance in distances])
     cluster.kill_nodes("node2")
     requests = [(TRIM, it - margin, 2 * margin) for it in offsets]
-    # ENOSPC is the known issue of `full_disks.discards_on_full_member.peer_down`.
+    # A map that has used half of its reserve refuses discards that free no data.
     check_requests(cluster, client, requests, allowed_errors=["ENOSPC"])

@@ -365,12 +365,16 @@ def mapped_overwrite_beside_many_replicas(variant):
     """The longest tails of 9 or 1,000 replicas would not fit in the free space."""
     settings, replica_count = {
         "small_wal": (SMALL_DISKS, 9),
-        "default_wal": ({"wal_size": "256MiB", "capacity": "1000MiB"}, 1000),
+        "default_wal": ({"wal_size": "256MiB", "capacity": "1300MiB"}, 1000),
     }[variant]
     cluster = DevCluster(3, settings)
     cluster.create_volume()
-    names = " ".join(f"idle{index}" for index in range(1, replica_count))
-    cluster.run_cli(f"volume create {names} --size 1MiB")
+    names = [f"idle{index}" for index in range(1, replica_count)]
+    status, body = cluster.call_api(
+        "POST", "/v1/volumes", {"names": names, "size_bytes": MIB}
+    )
+    assert status < 300, body
+    assert cluster.get_host("node1")["replica_count"] == replica_count
     client = cluster.connect_client()
     fill_disks(client)
     requests = [(WRITE, it % 8 * MIB, b"o" * MIB) for it in range(64)]

@@ -127,7 +127,7 @@ pub struct GroupSummary {
     /// At zero, the group has no page.
     pub used_block_count: U16,
     pub used_region_count: u8,
-    /// Not zero if the page was damaged. All blocks then count as used.
+    /// Not zero if the summary or the page was damaged, until the group is loaded.
     pub is_lost: u8,
     slot: u8,
     checksum: U32,
@@ -137,6 +137,10 @@ impl GroupSummary {
     pub fn new_lost(region_count: u64) -> Self {
         let backed_regions = ((1 << region_count.min(GROUP_REGIONS)) - 1).into();
         Self { backed_regions, is_lost: 1, ..Self::new_zeroed() }
+    }
+
+    pub fn has_page(&self) -> bool {
+        self.used_block_count != 0 && self.is_lost == 0
     }
 
     pub fn get_page(&self) -> StoredPage {

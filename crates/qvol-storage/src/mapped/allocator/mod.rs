@@ -48,7 +48,7 @@ pub fn split_addresses(
 }
 
 /// Returns the number of each region of `addresses`, with their bits in it.
-fn list_bitmaps(addresses: Range<Address>) -> impl Iterator<Item = (u64, Bitmap)> {
+pub fn list_bitmaps(addresses: Range<Address>) -> impl Iterator<Item = (u64, Bitmap)> {
     split_addresses(addresses, REGION_BLOCKS).map(|(number, part)| {
         let base = number * REGION_BLOCKS;
         (number, Bitmap::from_range(part.start - base..part.end - base))
@@ -80,6 +80,8 @@ pub struct Allocator {
     cursors: [Option<Address>; Class::ALL.len()],
     /// The next group that may be evicted.
     eviction_cursor: u64,
+    /// The blocks that were free in the groups whose pages have turned out to be damaged.
+    leaked_count: u64,
 }
 
 impl Allocator {
@@ -261,7 +263,7 @@ impl Allocator {
         }
     }
 
-    /// Does nothing in a group that is lost.
+    /// Does nothing unless the region is loaded and backed.
     fn change_region(&mut self, number: u64, change: impl FnOnce(&mut Region)) {
         let (group, index) = (number / GROUP_REGIONS, number % GROUP_REGIONS);
         let Some(regions) = self.loaded_groups.get_mut(&group) else { return };
@@ -361,9 +363,16 @@ impl Allocator {
 
 /// Paging.
 impl Allocator {
-    /// Whether the group's page is neither in memory nor lost.
     pub fn needs_loading(&self, group: u64) -> bool {
-        !self.loaded_groups.contains_key(&group) && self.get_summary(group).is_lost == 0
+        !self.loaded_groups.contains_key(&group)
+    }
+
+    pub fn get_dirty_group_count(&self) -> usize {
+        self.dirty_groups.len()
+    }
+
+    pub fn take_leaked_count(&mut self) -> u64 {
+        std::mem::take(&mut self.leaked_count)
     }
 
     /// Returns a group whose loading brings allocation nearer to `target`, or gives it better regions.
@@ -378,23 +387,31 @@ impl Allocator {
             .then_some(group)
     }
 
-    /// Takes the content of the group's slot, which is not needed if the group is unused. Returns
-    /// false if that does not verify: the group is then lost.
+    /// Takes the content of the group's slot, if [`GroupSummary::has_page`]. Returns false if the page
+    /// is lost: all blocks are then used, and those that were free are leaked.
     pub fn load_group(&mut self, group: u64, page: &[u8]) -> bool {
-        let summary = *self.get_summary(group);
         self.remove_unloaded_group(group);
-        let regions = if summary.used_block_count == 0 {
-            Box::new([Region::default(); GROUP_REGIONS as usize])
-        } else if summary.get_page().is_matched_by(page) {
-            group::decode_regions(page)
-        } else {
-            self.summaries[group as usize].is_lost = 1;
-            self.dirty_sections.insert(group as usize / SECTION_GROUPS);
-            return false;
-        };
+        let summary = &mut self.summaries[group as usize];
+        let is_lost =
+            summary.is_lost != 0 || (summary.has_page() && !summary.get_page().is_matched_by(page));
+        let mut regions = Box::new([Region::default(); GROUP_REGIONS as usize]);
+        if is_lost {
+            self.leaked_count += summary.get_free_counts().1;
+            for (_, region) in
+                (0..).zip(&mut *regions).filter(|(index, _)| summary.is_backed(*index))
+            {
+                region.used = Bitmap::from_range(0..REGION_BLOCKS);
+            }
+            let region_count = summary.get_backed_region_count();
+            summary.used_block_count = ((region_count * REGION_BLOCKS) as u16).into();
+            (summary.used_region_count, summary.is_lost) = (region_count as u8, 0);
+            self.dirty_groups.insert(group);
+        } else if summary.has_page() {
+            regions = group::decode_regions(page);
+        }
         self.loaded_groups.insert(group, regions);
         self.index_regions(group * GROUP_REGIONS..(group + 1) * GROUP_REGIONS, true);
-        true
+        !is_lost
     }
 
     /// Examines one group if more than `max_count` are loaded, and evicts it if it is as stored and
@@ -433,7 +450,6 @@ impl Allocator {
         let mut allocator = Self::new(self.sections.clone(), summaries);
         for group in 0..self.get_group_count() {
             allocator.load_group(group, &[]);
-            allocator.dirty_groups.insert(group);
         }
         allocator
     }

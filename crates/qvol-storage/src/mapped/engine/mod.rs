@@ -4,19 +4,22 @@ use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_BYTES, BlockData, BlockRun, DiskSpace, Entry, Epoch, ImportProgress, LogIndex, Priority,
-    Progress, Query, RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
+    BLOCK_BYTES, BlockData, BlockRun, DiskSpace, Entry, Epoch, ImportProgress, LogIndex,
+    MAX_ENTRY_BLOCKS, Priority, Progress, Query, RecordKey, ReplicaId, Storage, StorageError,
+    StorageEvent, WalPosition,
 };
 
 use super::{
     check::{SpaceReport, check_space},
     checkpoint::{Checkpointer, ClosedGeneration},
     extensions::Extensions,
+    leaks::{collect_leaks, is_collecting},
     map::MissingPage,
     placer::{self, Placer},
     purpose::Purpose,
     query::Queries,
     store::Store,
+    tails::check_tail_room,
 };
 use crate::{
     DATA_FILE_BLOCKS, Disk, DiskError, DiskResult, EngineOptions, FileId, Request,
@@ -105,11 +108,12 @@ impl<D: Disk> MappedEngine<D> {
         self.wal.get_position()
     }
 
-    /// Whether discarded or deleted blocks still wait to be freed.
+    /// Whether discarded, deleted or leaked blocks still wait to be freed.
     pub fn is_reclaiming(&self) -> bool {
         !self.store.inventory.garbage.is_empty()
             || self.checkpointer.is_storing_groups()
             || !self.reclaimer.is_idle()
+            || is_collecting(&self.store)
     }
 
     /// Returns about how many bytes of mutations no checkpoint covers yet.
@@ -303,7 +307,10 @@ impl<D: Disk> MappedEngine<D> {
             return;
         }
         let has_garbage = !inventory.garbage.is_empty();
-        if has_garbage || space.needs_checkpoint() {
+        if has_garbage
+            || space.needs_checkpoint()
+            || self.store.leaks.needs_checkpoint(self.store.state.generation)
+        {
             self.open_generation.request_write_back(self.now);
         }
         let is_full = || space.get_disk_space(allocator).is_full;
@@ -372,6 +379,14 @@ impl<D: Disk> MappedEngine<D> {
                 Ok(step) => space.start_punch(step, requests),
                 Err(time) => time.into_iter().for_each(|time| self.start_timer(time)),
             }
+        }
+    }
+
+    fn advance_leak_collection(&mut self) {
+        if !self.checkpointer.is_storing_groups()
+            && collect_leaks(&mut self.store, &mut self.queries, &mut self.placer)
+        {
+            self.start_timer(self.now);
         }
     }
 
@@ -530,7 +545,8 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn get_capacity(&self, priority: Priority) -> u64 {
-        let is_backlogged = self.placer.get_stager().is_backlogged(self.io.get_window());
+        let is_backlogged = self.placer.get_stager().is_backlogged(self.io.get_window())
+            || self.store.space.is_growth_late(&self.store.allocator);
         if is_backlogged && priority != Priority::Light {
             return 0;
         }
@@ -543,7 +559,9 @@ impl<D: Disk> Storage for MappedEngine<D> {
         }
         // Whether a disk without space can take the data is known only once its map is read.
         let blocks = first_block..first_block.saturating_add(data.get_block_count());
-        if self.check_writes(replica, [blocks].into_iter(), false) == Err(StorageError::Busy) {
+        if self.check_writes(replica, [blocks].into_iter(), false) == Err(StorageError::Busy)
+            || check_tail_room(&self.store, data.get_block_count()) == Err(StorageError::Busy)
+        {
             return false;
         }
         let is_ready =
@@ -561,7 +579,8 @@ impl<D: Disk> Storage for MappedEngine<D> {
             let answer = placer::has_room_for_discard(&mut self.store, replica, blocks);
             self.require_room(answer)?;
         } else {
-            self.check_writes(replica, [blocks].into_iter(), true)?;
+            self.check_writes(replica, [blocks.clone()].into_iter(), true)?;
+            check_tail_room(&self.store, blocks.end - blocks.start)?;
         }
         self.append_recovered_entry(replica, entry)
     }
@@ -655,10 +674,10 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn accepts_overwrites(&self) -> bool {
-        let Store { space, allocator, state, .. } = &self.store;
+        let Store { space, allocator, .. } = &self.store;
         self.has_room_for_sparse_overwrites()
             && !space.is_exhausted(allocator)
-            && space.has_room_for_tails(state.replicas.len())
+            && check_tail_room(&self.store, MAX_ENTRY_BLOCKS) != Err(StorageError::NoSpace)
     }
 
     fn accepts_discard(&mut self, replica: ReplicaId, blocks: Range<u64>) -> bool {
@@ -705,6 +724,8 @@ impl<D: Disk> Storage for MappedEngine<D> {
     fn submit(&mut self) {
         self.close_generation_if_due();
         self.advance_wal();
+        // It uses a group that has just been loaded, before that is evicted.
+        self.advance_leak_collection();
         self.advance_space();
         self.finish_salvages();
         self.advance_checkpoint();

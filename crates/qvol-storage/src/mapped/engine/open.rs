@@ -2,16 +2,17 @@
 
 use std::{collections::BTreeMap, mem, ops::Range};
 
-use qvol_core::{BLOCK_BYTES, MAX_ENTRY_BLOCKS};
+use qvol_core::BLOCK_BYTES;
 
 use super::MappedEngine;
 use crate::{
-    DIRECTORY_VERSION, Disk, DiskError, EngineOptions, FileId, OpenError, Request,
+    DIRECTORY_VERSION, Disk, DiskError, EngineOptions, FileId, OpenError, Request, Response,
     blocking::{run_with_retries, write_durably},
     generation::{MAX_START_ATTEMPT_COUNT, RETRY_DELAY},
     import::Reclaimer,
     mapped::{
-        recovery::{Recovered, list_missing_bytes, list_unbacked_bytes, recover},
+        allocator::group::get_stored_bytes,
+        recovery::{Recovered, list_backed_bytes, list_missing_bytes, recover},
         run::Address,
     },
     mutation::build_damage_mutations,
@@ -21,22 +22,26 @@ use crate::{
     },
 };
 
-/// Holds the largest entry, and some metadata.
-const MIN_CHECKPOINT_BYTES: u64 = (MAX_ENTRY_BLOCKS + 16) * BLOCK_BYTES;
+/// Returns the requests that allocate `ranges` of `file`, if it has less space than they take. A copy
+/// has holes where they were never written, and the file system would count those as free too.
+fn list_hole_fills(
+    disk: &mut impl Disk,
+    file: FileId,
+    mut ranges: Vec<Range<u64>>,
+) -> Vec<Request> {
+    let expected_bytes: u64 = ranges.iter().map(|bytes| bytes.end - bytes.start).sum();
+    let result = disk.run_blocking(Request::MeasureFile { file });
+    ranges.retain(|_| matches!(result, Ok(Response::Length(bytes)) if bytes < expected_bytes));
+    let build_request = |bytes| Request::Preallocate { file, bytes, keeps_length: false };
+    ranges.into_iter().map(build_request).collect()
+}
 
 impl<D: Disk> MappedEngine<D> {
     /// Opens `disk`, initializing it if it is empty. This blocks.
     pub fn open(mut disk: D, mut options: EngineOptions) -> Result<Self, OpenError> {
         options.wal_bytes = check_wal_bytes(options.wal_bytes)?;
-        let Recovered {
-            store,
-            wal,
-            defective_ranges,
-            checkpoint,
-            holds,
-            is_space_rebuilt,
-            file_lengths,
-        } = recover(&mut disk, options)?;
+        let Recovered { store, wal, defective_ranges, checkpoint, holds, file_lengths } =
+            recover(&mut disk, options)?;
         let ring = Ring { capacity: wal.get_capacity(), salt: wal.get_salt() };
         let mut engine = Self::new(disk, options, store, wal);
         engine.store.state.load_tails(&mut engine.io.disk, engine.placer.get_arena_mut())?;
@@ -63,9 +68,7 @@ impl<D: Disk> MappedEngine<D> {
                 if let Err(error) = write_filler(&mut engine.io.disk, ring, ranges) {
                     tracing::warn!(%error, "cannot rewrite damaged free space of the WAL");
                 }
-                if is_space_rebuilt {
-                    engine.write_checkpoint_blocking()?;
-                } else if engine.wal.appended_weight > 0 || engine.reclaimer.has_files() {
+                if engine.wal.appended_weight > 0 || engine.reclaimer.has_files() {
                     engine.close_generation();
                 }
             }
@@ -92,21 +95,25 @@ impl<D: Disk> MappedEngine<D> {
                 keeps_length: false,
             })?;
         }
-        let punches = file_lengths.iter().filter_map(|(&file, &length)| {
-            let FileId::Data(index) = file else { return None };
-            let ranges = list_unbacked_bytes(&self.store.allocator, index, length);
-            (!ranges.is_empty()).then_some(Request::Punch { file, ranges })
-        });
+        let allocator = &self.store.allocator;
+        let space_bytes = get_stored_bytes(0..allocator.get_group_count());
+        let mut requests = list_hole_fills(disk, FileId::Space, vec![space_bytes]);
+        for (&file, &length) in file_lengths {
+            let FileId::Data(index) = file else { continue };
+            let backed_bytes = list_backed_bytes(allocator, index);
+            // A crash while the file grew or shrank may have left these allocated.
+            let ranges = Vec::from_iter(backed_bytes.gaps(&(0..length)));
+            requests.extend((!ranges.is_empty()).then_some(Request::Punch { file, ranges }));
+            requests.extend(list_hole_fills(disk, file, backed_bytes.into_iter().collect()));
+        }
         // A checkpoint then needs no space on a file system that another program has filled.
-        let bytes = 0..(self.wal.get_capacity() / 4)
-            .max(MIN_CHECKPOINT_BYTES)
-            .next_multiple_of(BLOCK_BYTES);
+        let bytes = 0..self.store.space.get_checkpoint_block_count() * BLOCK_BYTES;
         let reservations = [0, 1].map(FileId::Checkpoint).map(|file| Request::Preallocate {
             file,
             bytes: bytes.clone(),
             keeps_length: true,
         });
-        for request in punches.chain(reservations) {
+        for request in requests.into_iter().chain(reservations) {
             if let Err(error) = disk.run_blocking(request) {
                 tracing::warn!(%error, "cannot adjust the space of the data directory's files");
             }

@@ -183,7 +183,7 @@ impl Map {
             let missing_page = MissingPage { subtree, id, end_block };
             let bytes = self.get_page(subtree.replica, id).ok_or(missing_page)?;
             if subtree.level == 0 {
-                runs.extend(page::decode_runs(bytes, blocks.start..end));
+                runs.extend(page::decode_runs(bytes, id, blocks.start..end));
                 return Ok(end);
             }
             let (child, next_block) = page::find_pointer(bytes, blocks.start);

@@ -23,6 +23,8 @@ pub const MAGIC: [u8; 4] = *b"qmap";
 pub const BODY_SIZE: usize = BLOCK_SIZE - size_of::<Header>();
 pub const MAX_POINTER_COUNT: usize = BODY_SIZE / size_of::<RawPointer>();
 
+/// An array of [`RawRun`] or [`RawPointer`].
+const PLAIN_ENCODING: u8 = 0;
 const NO_ADDRESS: u64 = u64::MAX;
 const KIND_ZERO: u8 = 0;
 const KIND_CORRUPT: u8 = 255;
@@ -32,7 +34,7 @@ const _: () = assert!(MAX_BLOCK_COUNT <= u32::MAX as u64, "block indexes are sto
 /// Names a page by its content, so that an older or a foreign page at its address does not verify.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PageId {
-    /// It may include [`Self::DUPLICATED`]. See [`Self::get_addresses`].
+    /// It may include [`Self::DUPLICATED`] and [`Self::OVERLAPPING`]. See [`Self::get_addresses`].
     address: Address,
     pub checksum: u32,
     /// The low bits of the number of the checkpoint that first refers to the page.
@@ -42,6 +44,8 @@ pub struct PageId {
 impl PageId {
     /// The next address holds a second copy.
     const DUPLICATED: Address = 1 << 62;
+    /// Some runs of the page, or of a page below it, overlap.
+    const OVERLAPPING: Address = 1 << 61;
 
     /// `addresses` are those of one or two copies.
     pub fn new(addresses: Range<Address>, checksum: u32, number: u32) -> Self {
@@ -49,12 +53,29 @@ impl PageId {
         Self { address: addresses.start | flag, checksum, number }
     }
 
+    pub fn from_page(addresses: Range<Address>, page: &[u8]) -> Self {
+        let header = split_page(page).0;
+        let is_overlapping = if header.level == 0 {
+            let is_before =
+                |left: &RawRun, right: &RawRun| left.get_blocks().end <= right.get_blocks().start;
+            !view_entries(page).is_sorted_by(is_before)
+        } else {
+            decode_pointers(page).filter_map(|it| it.page).any(|id| id.has_overlapping_runs())
+        };
+        let id = Self::new(addresses, compute_checksum(page), header.number.get());
+        Self { address: id.address | if is_overlapping { Self::OVERLAPPING } else { 0 }, ..id }
+    }
+
+    pub fn has_overlapping_runs(&self) -> bool {
+        self.address & Self::OVERLAPPING != 0
+    }
+
     pub fn get_copy_count(&self) -> usize {
         1 + usize::from(self.address & Self::DUPLICATED != 0)
     }
 
     pub fn get_addresses(&self) -> Range<Address> {
-        let start = self.address & !Self::DUPLICATED;
+        let start = self.address & !(Self::DUPLICATED | Self::OVERLAPPING);
         start..start + self.get_copy_count() as u64
     }
 }
@@ -112,7 +133,9 @@ struct Header {
     salt: U64,
     replica: U64,
     level: u8,
-    reserved: [u8; 5],
+    /// Of the entries. Another one needs a [`crate::mapped::extensions::Feature`].
+    encoding: u8,
+    reserved: [u8; 4],
     entry_count: U16,
 }
 
@@ -124,7 +147,8 @@ impl Header {
             salt: owner.salt.into(),
             replica: owner.replica.0.into(),
             level: owner.level,
-            reserved: [0; 5],
+            encoding: PLAIN_ENCODING,
+            reserved: [0; 4],
             entry_count: (entry_count as u16).into(),
         }
     }
@@ -234,14 +258,22 @@ fn view_entries<T: FromBytes + Immutable + Unaligned>(page: &[u8]) -> &[T] {
     entries.expect("a verified page holds its entries").0
 }
 
-/// Returns the parts of the runs of `leaf` that lie in `blocks`.
-pub fn decode_runs(leaf: &[u8], blocks: Range<u64>) -> impl Iterator<Item = Run> {
+/// Returns the parts of the runs of `leaf`, which `id` names, that lie in `blocks`.
+pub fn decode_runs(leaf: &[u8], id: PageId, blocks: Range<u64>) -> impl Iterator<Item = Run> {
     let (body, entries) = (split_page(leaf).1, view_entries::<RawRun>(leaf));
     let count = entries.partition_point(|run| u64::from(run.first_block.get()) < blocks.end);
     let start = blocks.start;
-    (entries[..count].iter())
+    let skipped_count = match id.has_overlapping_runs() {
+        true => 0,
+        false => entries[..count].partition_point(|run| run.get_blocks().end <= start),
+    };
+    (entries[skipped_count..count].iter())
         .filter(move |run| run.get_blocks().end > start)
         .map(move |run| run.decode(&blocks, body))
+}
+
+pub fn decode_leaf(leaf: &[u8]) -> impl Iterator<Item = Run> {
+    view_entries::<RawRun>(leaf).iter().map(|run| run.decode(&(0..u64::MAX), split_page(leaf).1))
 }
 
 pub fn decode_pointers(page: &[u8]) -> impl Iterator<Item = Pointer> {
@@ -351,11 +383,31 @@ mod tests {
         let mut page = [0xff; BLOCK_SIZE];
         let summary = encode_leaf(&mut page, owner, &runs);
         assert_eq!((summary.max_version, summary.data_block_count), (1 << 60, 67));
-        assert!(decode_runs(&page, 0..u64::MAX).eq(runs.clone()));
-        assert!(decode_runs(&page, 10..11).eq(runs[..4].iter().map(|run| run.slice(&(10..11)))));
+        let id = PageId::from_page(5..7, &page);
+        assert!(id.has_overlapping_runs() && id.get_addresses() == (5..7));
+        assert!(decode_runs(&page, id, 0..u64::MAX).eq(runs.clone()));
+        assert!(
+            decode_runs(&page, id, 10..11).eq(runs[..4].iter().map(|run| run.slice(&(10..11))))
+        );
 
-        let id = PageId { address: 0, checksum: compute_checksum(&page), number: 3 };
         assert!(verify_page(&page, id, owner));
         assert!(!verify_page(&page, id, PageOwner { replica: ReplicaId(3), ..owner }));
+        page[std::mem::offset_of!(Header, encoding)] = 1;
+        assert!(!verify_page(&page, PageId::from_page(5..7, &page), owner));
+    }
+
+    #[test]
+    fn parent_is_flagged_only_if_a_leaf_has_overlapping_runs() {
+        let owner = PageOwner { salt: 1, replica: ReplicaId(2), level: 0, number: 3 };
+        for (second_start, is_overlapping) in [(4, false), (3, true)] {
+            let (mut leaf, mut parent) = ([0; BLOCK_SIZE], [0; BLOCK_SIZE]);
+            let runs = [build_data(0..4, 2, 100), build_data(second_start..8, 4, 200)];
+            let summary = encode_leaf(&mut leaf, owner, &runs);
+            let id = PageId::from_page(0..1, &leaf);
+            assert!(decode_runs(&leaf, id, 5..6).eq([runs[1].slice(&(5..6))]));
+            let pointers = [Pointer::default(), Pointer { page: Some(id), ..summary }];
+            encode_pointers(&mut parent, PageOwner { level: 1, ..owner }, &pointers);
+            assert_eq!(PageId::from_page(1..3, &parent).has_overlapping_runs(), is_overlapping);
+        }
     }
 }

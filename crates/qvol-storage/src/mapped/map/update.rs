@@ -28,7 +28,7 @@ pub enum Node {
 impl Node {
     pub fn decode(level: u8, bytes: &[u8]) -> Self {
         match level {
-            0 => Self::Leaf(page::decode_runs(bytes, 0..u64::MAX).collect()),
+            0 => Self::Leaf(page::decode_leaf(bytes).collect()),
             _ => Self::Interior(page::decode_pointers(bytes).collect()),
         }
     }

@@ -38,7 +38,7 @@ class Job:
     directory: Path | None = None
     environment: dict[str, str] = dataclasses.field(default_factory=dict)
     core_count: int = 1
-    timeout: int = 1800
+    timeout: int = 900
     is_expected_failure: bool = False
 
 
@@ -76,7 +76,7 @@ def list_regression_jobs() -> Iterator[Job]:
     for case in json.loads(read_output([*command, "--describe"])):
         yield Job(
             f"regressions/{case['subsystem']}/{case['name']}",
-            Kind.EXCLUSIVE if case["core_count"] > 1 else Kind.SHARED,
+            Kind.EXCLUSIVE if case["core_count"] > 2 else Kind.SHARED,
             [*command, "--in-namespaces", case["name"]],
             core_count=case["core_count"],
             timeout=case["timeout"],
@@ -90,7 +90,7 @@ def list_tool_jobs() -> Iterator[Job]:
     for index in range(AUDIT_JOB_COUNT):
         options = [f"--jobs={AUDIT_JOB_COUNT}", f"--job-index={index}"]
         yield Job(
-            f"audit/{index}", Kind.EXCLUSIVE, ["audit/run.py", qvol, *options], ROOT
+            f"audit/{index}", Kind.EXCLUSIVE, ["audit/run.py", qvol, *options], ROOT, timeout=1800
         )
     storm = ["benchmarks/one_machine/storm.py", "--qvol", qvol]
     storm += ["--nodes", "50", "--volumes-per-node", "3"]

@@ -100,7 +100,8 @@ class Pool:
         if job.kind == Kind.EXCLUSIVE:
             return self.count_sets(job) * CORES_PER_CPU_SET
         cost = self.costs[job.name]
-        return max(MIN_SHARED_CORES, CPU_HEADROOM * cost.cpu_seconds / cost.seconds)
+        min_cores = job.core_count if job.core_count > 1 else MIN_SHARED_CORES
+        return max(min_cores, CPU_HEADROOM * cost.cpu_seconds / cost.seconds)
 
     def sum_work(self, kind: Kind) -> float:
         return sum(

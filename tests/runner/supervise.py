@@ -18,6 +18,8 @@ def main() -> None:
     is_init = os.getpid() == 1
     if is_init:
         subprocess.check_call(["ip", "link", "set", "lo", "up"])
+        # As systemd sets it. With the default of 10, a node's notifications soon block.
+        Path("/proc/sys/net/unix/max_dgram_qlen").write_text("512")
     job = subprocess.Popen(command)
 
     def kill_job(*_: object) -> None:

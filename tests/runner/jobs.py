@@ -90,7 +90,11 @@ def list_tool_jobs() -> Iterator[Job]:
     for index in range(AUDIT_JOB_COUNT):
         options = [f"--jobs={AUDIT_JOB_COUNT}", f"--job-index={index}"]
         yield Job(
-            f"audit/{index}", Kind.EXCLUSIVE, ["audit/run.py", qvol, *options], ROOT, timeout=1800
+            f"audit/{index}",
+            Kind.EXCLUSIVE,
+            ["audit/run.py", qvol, *options],
+            ROOT,
+            timeout=1800,
         )
     storm = ["benchmarks/one_machine/storm.py", "--qvol", qvol]
     storm += ["--nodes", "50", "--volumes-per-node", "3"]

@@ -72,6 +72,8 @@ def run_job(job: Job, prefix: list[str], log_root: Path) -> Result:
             stdout=output,
             stderr=output,
         )
+        # The files of a pinned data directory cannot be deleted.
+        subprocess.call(["chattr", "-R", "-f", "-i", files])
     cost = Cost(time.monotonic() - start_time, float(cpu_seconds_path.read_text()))
     return Result(job, exit_code, cost, log_directory)
 

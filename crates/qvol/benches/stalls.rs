@@ -290,8 +290,10 @@ fn measure_row(args: &Args, row: Row) -> (String, bool) {
     let needs_root = matches!(row, Row::ReplicaCutOff | Row::ReplicaSlowDisk | Row::OneWayFirewall);
     // On its own thread, because the row may enter a network namespace or panic.
     let result = thread::scope(|scope| {
-        let measure =
-            || (!needs_root || can_inject_faults()).then(|| Measurement::start(args, row).run());
+        let measure = || {
+            (!needs_root || rustix::process::geteuid().is_root())
+                .then(|| Measurement::start(args, row).run())
+        };
         thread::Builder::new().name(format!("{row:?}")).spawn_scoped(scope, measure).unwrap().join()
     });
     let columns = match &result {

@@ -106,9 +106,6 @@ fn rot_in_the_metadata_of_the_last_write_does_not_lose_it() {
 
 #[test]
 fn one_failed_read_of_the_wal_on_two_nodes_costs_nothing() {
-    if !Command::new("strace").args(["-D", "true"]).output().is_ok_and(|run| run.status.success()) {
-        return report_skipped("strace");
-    }
     let cluster = start_cluster();
     cluster.control_nodes("kill", &NODES);
     for node in ["node2", "node3"] {

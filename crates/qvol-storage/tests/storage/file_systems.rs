@@ -124,8 +124,7 @@ impl Machine for LoopMachine {
 
 fn enter_mount_namespace() -> bool {
     // The namespace's mounts end with the process.
-    let probe_script = "grep -w xfs /proc/filesystems && losetup --find && xfs_io -V";
-    enter_namespace(&["--mount"], probe_script, "root, loop devices, XFS and xfsprogs")
+    enter_namespace(&["--mount"])
 }
 
 fn check_file_system(mkfs_command: &str) {

@@ -44,9 +44,7 @@ fn join_and_format_wait_for_the_disk_in_fstab() {
     let (directory, launcher) = (create_invitation(), ["unshare", "--mount", "--map-root-user"]);
     let setup = "mkdir -p host/disk/data 'new disk'; echo \"LABEL=qvol $PWD/host/disk/data ext4\" >fstab; \
                  mount --bind fstab /etc/fstab";
-    if !build_shell(&launcher, &directory, setup).output().unwrap().status.success() {
-        return report_skipped("a mount namespace and /etc/fstab");
-    }
+    run_command(&mut build_shell(&launcher, &directory, setup));
     let run_script = |script| build_shell(&launcher, &directory, &format!("{setup}; {script}"));
     assert_contains(
         &run_failing_command(&mut run_script("$0 join <invitation")),

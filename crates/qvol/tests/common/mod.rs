@@ -11,8 +11,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use qvol_testing::report_skipped;
-
 pub use self::{cluster::*, commands::*, damage::*, process::*};
 
 /// Bounds a wait for something that must happen. It is not a speed requirement.

@@ -187,7 +187,7 @@ fn one_damaged_replica_does_not_keep_a_node_from_serving_its_others() {
 
 #[test]
 fn replica_whose_disk_returns_errors_is_replaced() {
-    let Some(scenario) = start_traceable_scenario() else { return };
+    let scenario = start_traceable_scenario();
     let writers = scenario.start_writers(&scenario.list_node_uris("node1"));
     let fault = inject_disk_fault(&scenario, "node2", "error=EIO");
     assert_serving_for(&writers, Duration::from_secs(2));

@@ -156,7 +156,7 @@ fn starved_controller_causes_no_takeover_loop() {
 
 #[test]
 fn slow_disk_is_skipped_and_resynced() {
-    let Some(scenario) = start_traceable_scenario() else { return };
+    let scenario = start_traceable_scenario();
     let writers = scenario.start_writers(&scenario.list_node_uris("node1"));
     // The second is the controller's own disk, which serves the reads.
     for node in ["node2", "node1"] {

@@ -2,7 +2,7 @@
 
 use std::{fs, net::TcpListener, os::unix::net::UnixStream, process::Command};
 
-use crate::{common::*, guests::*, injection::check_root};
+use crate::{common::*, guests::*, injection::require_root};
 
 #[test]
 fn second_guest_on_the_same_node_is_refused_until_the_first_has_quit() {
@@ -155,9 +155,7 @@ fn start_container(cluster: &TestCluster) -> Attach {
 
 #[test]
 fn guest_stays_fenced_when_attach_restarts_in_other_pid_namespaces() {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let cluster = start_cluster(&[]);
     let attach = cluster.start_attach("attach", &[]);
     let options = ["--socket", attach.socket.to_str().unwrap()];
@@ -186,9 +184,7 @@ fn guest_stays_fenced_when_attach_restarts_in_other_pid_namespaces() {
 
 #[test]
 fn attach_in_a_container_serves_a_new_guest_once_the_old_one_has_exited() {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let cluster = start_cluster(&[]);
     let mut container = start_container(&cluster);
     let socket = container.socket.to_str().unwrap().to_owned();

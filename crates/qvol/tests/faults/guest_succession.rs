@@ -6,7 +6,7 @@ use qvol_nbd::wire::CMD_READ;
 
 use crate::{
     guests::*,
-    injection::{Network, check_root},
+    injection::{Network, require_root},
     raw_client::{RawClient, Transport, encode_header, encode_write},
 };
 
@@ -15,9 +15,7 @@ const OUTAGE_DURATION: Duration = Duration::from_secs(6);
 
 #[test]
 fn silent_writer_keeps_the_role_until_a_handover_and_stays_fenced() {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let network = Network::enter();
     let cluster = start_cluster(&["writer_wait=6s"]);
     let [node1, node2] = ["node1", "node2"].map(|name| cluster.get_node(name));
@@ -43,9 +41,7 @@ fn silent_writer_keeps_the_role_until_a_handover_and_stays_fenced() {
 
 #[test]
 fn sole_guest_survives_a_network_outage_and_is_not_silent_afterwards() {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let network = Network::enter();
     let cluster = start_cluster(&["writer_wait=4s"]);
     let node = cluster.get_node("node1");

@@ -7,7 +7,7 @@ use std::{
         net::{UnixDatagram, UnixStream},
         process::CommandExt,
     },
-    path::{Path, PathBuf},
+    path::PathBuf,
     process::{Child, Command, Stdio},
     time::Duration,
 };
@@ -21,7 +21,7 @@ use tempfile::TempDir;
 
 use crate::{
     common::*,
-    injection::check_root,
+    injection::require_root,
     raw_client::{RawClient, Transport},
     scenario::*,
 };
@@ -35,14 +35,8 @@ struct LoopDisk {
 
 impl LoopDisk {
     /// Moves the calling thread, with what it starts from now on, into a new mount namespace.
-    fn create() -> Option<Self> {
-        if !check_root() {
-            return None;
-        }
-        if !Path::new("/dev/loop-control").exists() {
-            report_skipped("loop devices");
-            return None;
-        }
+    fn create() -> Self {
+        require_root();
         // SAFETY: only unsharing the descriptor table is unsound, and `FILES` is not set.
         unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
         let disk = Self { directory: TempDir::new().unwrap() };
@@ -53,7 +47,7 @@ impl LoopDisk {
             disk.run(&format!("mkfs.ext4 -q -b 4096 {image}"));
             disk.run(&format!("mount -o loop {image} {mount}"));
         }
-        Some(disk)
+        disk
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -110,8 +104,9 @@ impl Drop for Hang {
 
 /// Starts [`HOST`] as systemd does, and returns the socket of its notifications.
 fn spawn_host(scenario: &Scenario) -> (TestProcess, UnixDatagram) {
-    let notify_path = scenario.get_directory().join("notify");
-    _ = fs::remove_file(&notify_path);
+    // A predecessor must neither feed this node's watchdog nor fill the socket's queue.
+    let mut paths = (0..).map(|index| scenario.get_directory().join(format!("notify-{index}")));
+    let notify_path = paths.find(|path| !path.exists()).unwrap();
     let socket = UnixDatagram::bind(&notify_path).unwrap();
     let mut command = scenario.build_command(&["node", "--credentials"]);
     command.arg(scenario.get_node(HOST).credentials_dir);
@@ -138,7 +133,7 @@ fn assert_watchdog_is_fed(socket: &UnixDatagram) {
 
 #[test]
 fn hung_disk_stalls_neither_the_guests_of_its_host_nor_the_watchdog() {
-    let Some(disk) = LoopDisk::create() else { return };
+    let disk = LoopDisk::create();
     let scenario = disk.start_scenario();
     let (_host, notifications) = spawn_host(&scenario);
     scenario.wait_until_all_healthy();
@@ -164,7 +159,7 @@ fn hung_disk_stalls_neither_the_guests_of_its_host_nor_the_watchdog() {
 
 #[test]
 fn host_with_a_hung_disk_can_be_drained() {
-    let Some(disk) = LoopDisk::create() else { return };
+    let disk = LoopDisk::create();
     let scenario = disk.start_scenario();
     let _host = spawn_host(&scenario);
     scenario.wait_until_all_healthy();
@@ -209,7 +204,7 @@ fn check_service_until_repair(
 
 #[test]
 fn node_that_starts_on_a_hung_disk_serves_its_guests() {
-    let Some(disk) = LoopDisk::create() else { return };
+    let disk = LoopDisk::create();
     let scenario = disk.start_scenario();
     // Declared before the hang, so that it is dropped after it.
     let host;
@@ -220,7 +215,7 @@ fn node_that_starts_on_a_hung_disk_serves_its_guests() {
 
 #[test]
 fn node_serves_while_its_predecessor_waits_for_a_hung_disk() {
-    let Some(disk) = LoopDisk::create() else { return };
+    let disk = LoopDisk::create();
     let scenario = disk.start_scenario();
     let (mut predecessor, _) = spawn_host(&scenario);
     let load = scenario.start_writers(&scenario.list_node_uris(HOST));
@@ -240,7 +235,7 @@ fn node_serves_while_its_predecessor_waits_for_a_hung_disk() {
 
 #[test]
 fn plain_clients_still_share_the_role_after_a_restart_without_the_disk() {
-    let Some(disk) = LoopDisk::create() else { return };
+    let disk = LoopDisk::create();
     let scenario = disk.start_scenario();
     let node = scenario.get_node(HOST);
     let write_from_two_clients = || {
@@ -260,7 +255,7 @@ fn plain_clients_still_share_the_role_after_a_restart_without_the_disk() {
 
 #[test]
 fn node_that_starts_on_a_dead_disk_serves_its_guests() {
-    let Some(disk) = LoopDisk::create() else { return };
+    let disk = LoopDisk::create();
     let scenario = disk.start_scenario();
     disk.run("xfs_io -x -c 'shutdown -f' inner");
     let (_host, notifications) = spawn_host(&scenario);

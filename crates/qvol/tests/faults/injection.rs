@@ -13,24 +13,15 @@ use crate::{common::*, scenario::*};
 pub const TRACEABLE_DISKS: &str = "io_backend=threads";
 const FIRST_GROUP_ID: u32 = 61_000;
 
-pub fn can_inject_faults() -> bool {
-    geteuid().is_root()
-        && Command::new("unshare").args(["--net", "true"]).output().unwrap().status.success()
+pub fn require_root() {
+    assert!(geteuid().is_root(), "this test needs root");
 }
 
-/// Returns whether the test can run, and reports it as skipped if not.
-pub fn check_root() -> bool {
-    let is_allowed = can_inject_faults();
-    if !is_allowed {
-        report_skipped("root and network namespaces");
-    }
-    is_allowed
-}
-
-/// Returns a scenario that [`inject_disk_fault`] works on, or `None` if the test has to be skipped.
-pub fn start_traceable_scenario() -> Option<Scenario> {
+/// Returns a scenario that [`inject_disk_fault`] works on.
+pub fn start_traceable_scenario() -> Scenario {
     let options = ScenarioOptions { settings: &[TRACEABLE_DISKS], ..ScenarioOptions::default() };
-    check_root().then(|| Scenario::start(options))
+    require_root();
+    Scenario::start(options)
 }
 
 /// Applies strace's `--inject=CALLS:ACTION` to `node` until the returned process is dropped.

@@ -6,7 +6,7 @@ use qvol_check::check::Load;
 
 use crate::{
     common::Attach,
-    injection::{Network, check_root},
+    injection::{Network, require_root},
     scenario::*,
 };
 
@@ -23,9 +23,7 @@ struct Partitioned {
 
 /// Runs `inject_faults`, heals the network, and checks the history.
 fn run_partition_test(inject_faults: impl FnOnce(&Partitioned)) {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let mut network = Network::enter();
     let scenario =
         Scenario::start(ScenarioOptions { node_count: NODES.len(), ..ScenarioOptions::default() });

@@ -8,7 +8,7 @@ use qvol_check::check::{Endpoint, Load, LoadOptions};
 
 use crate::{
     common::{Attach, wait_until},
-    injection::{Network, check_root},
+    injection::{Network, require_root},
     scenario::*,
 };
 
@@ -33,9 +33,7 @@ struct Guest {
 }
 
 fn run_path_test(guest_node: Option<&str>, inject_faults: impl FnOnce(&Guest)) {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let mut network = Network::enter();
     let scenario =
         Scenario::start(ScenarioOptions { node_count: NODES.len(), ..ScenarioOptions::default() });
@@ -226,9 +224,7 @@ fn controller_leaves_a_host_whose_port_loses_packets() {
 
 #[test]
 fn stop_does_not_count_on_an_idle_member_that_can_receive_no_block() {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let mut network = Network::enter();
     let scenario = Scenario::start(ScenarioOptions { node_count: 3, ..ScenarioOptions::default() });
     network.add_nodes(&scenario);

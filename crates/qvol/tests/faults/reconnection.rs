@@ -4,15 +4,13 @@ use std::process::Command;
 
 use crate::{
     common::{TestCluster, run_command, wait_until},
-    injection::{Network, check_root},
+    injection::{Network, require_root},
     raw_client::{RawClient, Transport, encode_write},
 };
 
 #[test]
 fn a_late_write_of_a_closed_connection_does_not_replace_a_newer_one() {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let network = Network::enter();
     let cluster = TestCluster::start(&["--nodes", "3"]);
     cluster.create_volume("disk", "64MiB", &[]);
@@ -38,9 +36,7 @@ fn a_late_write_of_a_closed_connection_does_not_replace_a_newer_one() {
 
 #[test]
 fn a_late_write_does_not_replace_one_that_was_repeated_on_an_open_connection() {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let network = Network::enter();
     let cluster = TestCluster::start(&["--nodes", "3"]);
     cluster.create_volume("disk", "64MiB", &[]);
@@ -65,9 +61,7 @@ fn a_late_write_does_not_replace_one_that_was_repeated_on_an_open_connection() {
 
 #[test]
 fn a_client_that_only_waits_is_reset_once_its_node_has_lost_the_connection() {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let network = Network::enter();
     let cluster = TestCluster::start(&["--nodes", "3"]);
     cluster.create_volume("disk", "64MiB", &[]);

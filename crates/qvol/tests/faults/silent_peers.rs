@@ -7,7 +7,7 @@ use std::{
 
 use crate::{
     common::*,
-    injection::{Network, check_root},
+    injection::{Network, require_root},
     raw_client::{RawClient, Transport, encode_write},
 };
 
@@ -41,9 +41,7 @@ fn silence_connections(network: &Network, server_address: &str) {
 
 /// Applies `silence_node` while node1 holds a move, which waits because the volume has no majority.
 fn check_move_fails(silence_node: impl FnOnce(&Network, &TestCluster, &NodeInfo)) {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let (network, cluster) = start_cluster();
     cluster.control_nodes("kill", &["node2", "node3"]);
     let node = cluster.get_node("node1");
@@ -69,9 +67,7 @@ fn a_command_fails_soon_after_its_node_is_paused() {
 
 #[test]
 fn bench_replaces_a_silent_connection() {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let (network, cluster) = start_cluster();
     let uri = cluster.get_tcp_uri("node1", "disk");
     let arguments =
@@ -84,9 +80,7 @@ fn bench_replaces_a_silent_connection() {
 
 #[test]
 fn a_silent_client_with_an_unacknowledged_reply_stops_being_the_writer() {
-    if !check_root() {
-        return;
-    }
+    require_root();
     let (network, cluster) = start_cluster();
     let node = cluster.get_node("node1");
     let mut old_client = RawClient::open(&node, Transport::Tcp, "disk");

@@ -41,7 +41,7 @@ fn finish_and_verify(cluster: &TestCluster, guest: Guest, image: &Path) {
 
 #[test]
 fn ext4_stays_writable_and_consistent_through_faults_and_live_migration() {
-    let Some(cache) = prepare_guest_files() else { return };
+    let cache = prepare_guest_files();
     let (cluster, image) = start_cluster(&["--store", "etcd"]);
     run_command(Command::new("nbdcopy").arg(&image).arg(cluster.get_uri("node1", "disk")));
 
@@ -91,11 +91,7 @@ fn ext4_stays_writable_and_consistent_through_faults_and_live_migration() {
 /// The source stays connected until the destination, which already runs, has fetched its last page.
 #[test]
 fn guest_writes_during_post_copy_migration() {
-    let Some(cache) = prepare_guest_files() else { return };
-    let sysctl = fs::read_to_string("/proc/sys/vm/unprivileged_userfaultfd");
-    if !sysctl.is_ok_and(|value| value.trim() == "1" || rustix::process::geteuid().is_root()) {
-        return report_skipped("userfaultfd");
-    }
+    let cache = prepare_guest_files();
     let (cluster, image) = start_cluster(&["--nodes", "4"]);
     run_command(Command::new("nbdcopy").arg(&image).arg(cluster.get_uri("node1", "disk")));
     let disk_options = print_disk_options(&cluster, &["--node", "node1"]);
@@ -115,7 +111,7 @@ fn guest_writes_during_post_copy_migration() {
 /// The steps of "Move a running guest onto a volume" and "Back up a running guest" in the docs.
 #[test]
 fn running_guest_moves_onto_a_thin_volume_and_is_backed_up() {
-    let Some(cache) = prepare_guest_files() else { return };
+    let cache = prepare_guest_files();
     let (cluster, image) = start_cluster(&["--nodes", "3"]);
     let thick_image = cluster.get_directory().join("thick.img");
     fs::write(&thick_image, fs::read(&image).unwrap()).unwrap();

@@ -15,7 +15,7 @@ fn start_cluster() -> TestCluster {
 
 #[test]
 fn qemu_writes_through_each_printed_form() {
-    let Some(cache) = prepare_guest_files() else { return };
+    let cache = prepare_guest_files();
     let cluster = start_cluster();
     let attaches = ["a b,c'&", "a,b"].map(|name| cluster.start_attach(name, &[]));
     let [spaced, comma] = attaches.each_ref().map(|attach| attach.socket.to_str().unwrap());
@@ -43,7 +43,7 @@ fn qemu_writes_through_each_printed_form() {
 
 #[test]
 fn libvirt_xml_fits_the_schema_of_the_installed_version() {
-    let Some(cache) = prepare_guest_files() else { return };
+    let cache = prepare_guest_files();
     let cluster = start_cluster();
     // A virsh that reports the version of the unpacked schema.
     let directory = cluster.get_directory();

@@ -12,9 +12,6 @@ use serde_json::{Value, json};
 
 use crate::common::*;
 
-/// The exit code of `prepare` on a machine that cannot use Debian's amd64 packages.
-const UNSUPPORTED_EXIT_CODE: i32 = 77;
-
 pub fn print_disk_options(cluster: &TestCluster, uri_options: &[&str]) -> String {
     let arguments = [&["volume", "uri", "disk", "--format", "qemu"], uri_options].concat();
     cluster.run(&arguments).trim().to_owned()
@@ -145,18 +142,13 @@ impl Guest {
     }
 }
 
-/// Returns the directory that `prepare` fills, or `None` if the test has to be skipped.
-pub fn prepare_guest_files() -> Option<&'static Path> {
-    static CACHE: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
+/// Returns the directory that `prepare` fills.
+pub fn prepare_guest_files() -> &'static Path {
+    static CACHE: LazyLock<PathBuf> = LazyLock::new(|| {
         let cache = Path::new(env!("CARGO_TARGET_TMPDIR")).join("guest");
         let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/guest/prepare");
-        let status = Command::new(script).arg(&cache).status().unwrap();
-        let is_supported = status.code() != Some(UNSUPPORTED_EXIT_CODE);
-        assert!(status.success() || !is_supported, "cannot prepare the guest: {status}");
-        is_supported.then_some(cache)
+        run_command(Command::new(script).arg(&cache));
+        cache
     });
-    if CACHE.is_none() {
-        report_skipped("Debian on x86-64");
-    }
-    CACHE.as_deref()
+    &CACHE
 }

@@ -8,8 +8,7 @@ use super::*;
 
 /// Returns true in the child process, which has a private loopback interface.
 fn enter_network_namespace() -> bool {
-    let requirements = "root or unprivileged user namespaces";
-    let is_inside = enter_namespace(&["--map-root-user", "--net"], "true", requirements);
+    let is_inside = enter_namespace(&["--map-root-user", "--net"]);
     if is_inside {
         run_command("ip link set lo mtu 1500 up");
     }

@@ -118,6 +118,8 @@ def create_diverged_copy(cluster):
     cluster.stop_nodes("node2", "node1")
     revert_snapshot(snapshot)
     cluster.start_nodes("node2", "node3")
+    # The snapshot's config names the writer on node1.
+    cluster.retry_cli("volume handover disk")
     with cluster.connect_client("node3", "disk@second") as client:
         for index in range(1, 6):
             client.write_block(index)

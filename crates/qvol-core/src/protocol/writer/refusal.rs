@@ -23,7 +23,7 @@ pub enum Refusal {
     /// Several readers have the name of a migration's source, or a tool holds the role.
     AmbiguousSource,
     NoSuccessor,
-    NotFenced(ClientId),
+    NotFenced(Box<ClientId>),
     TooManyRecords,
 }
 

@@ -291,7 +291,7 @@ impl WriterChange {
     /// Ends the fences of `clients` on an operator's word.
     pub fn unfence_clients(&mut self, clients: &[ClientId]) -> Result<(), Refusal> {
         if let Some(client) = clients.iter().find(|client| !self.state.is_fenced(client)) {
-            return Err(Refusal::NotFenced(client.clone()));
+            return Err(Refusal::NotFenced(Box::new(client.clone())));
         }
         self.state.fences.retain(|fence| !clients.iter().any(|it| it.may_be(&fence.client)));
         // Their writes may still be on their way.

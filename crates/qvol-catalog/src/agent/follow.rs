@@ -115,7 +115,7 @@ async fn choose_owner(
     name: &str,
     stored: Option<&VolumeRecord>,
 ) -> Option<VolumeId> {
-    let (reported, stored) = {
+    let (mut reported, stored) = {
         let index = &context.surveyor.state.borrow().volumes;
         let reported = Vec::from_iter(index.find_volumes(name).map(VolumeRecord::get_location));
         (reported, stored.filter(|it| !index.is_deleted(it.volume)))
@@ -126,6 +126,8 @@ async fn choose_owner(
         if is_reported || !is_from_backup(context, name, stored).await {
             return None;
         }
+        // A backup that lists both volumes is no older than either.
+        reported.retain(|it| stored.duplicates.iter().all(|other| other.volume != it.volume));
         fallback = reported.first().map(|it| it.volume);
     }
     for location in &reported {

@@ -141,3 +141,12 @@ fn volume_that_only_a_removed_record_listed_gets_its_name_back() {
     assert_eq!((record.volume, &record.duplicates[..]), (volume, &[][..]));
     cluster.assert_name_is_taken(0);
 }
+
+#[test]
+fn former_volume_does_not_regain_its_name_if_its_hosts_are_upgraded_first() {
+    let (mut cluster, [old_volume, new_volume]) = reuse_lost_name();
+    upgrade_store(&mut cluster, 2, list_abandonment_writes(2, old_volume), &OLD_HOSTS);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes()["disk"].volume, new_volume);
+    OLD_HOSTS.into_iter().for_each(|index| assert_name_is_refused(&mut cluster, index));
+}

@@ -19,6 +19,8 @@ const RANDOM_HOST_INTERVAL: Duration = Duration::from_secs(2);
 const RANDOM_HOST_INTERVAL_PER_HOST: Duration = Duration::from_millis(50);
 /// A frontend's random requests keep this many connections open anyway, as links close after 60 s idle.
 const MAX_CONTACTED_HOST_COUNT: usize = 30;
+/// More would not fit in one message with the hosts. The receiver then finds each volume by its name.
+const MAX_SENT_VOLUME_COUNT: usize = 100_000;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Gossip {
@@ -199,7 +201,9 @@ impl Gateway {
         if host_digest != directory.get_host_digest() {
             catalog.hosts = directory.get_catalog().hosts.clone();
         }
-        if volume_digest.is_some_and(|digest| digest != directory.compute_volume_digest()) {
+        if directory.get_catalog().volumes.len() <= MAX_SENT_VOLUME_COUNT
+            && volume_digest.is_some_and(|digest| digest != directory.compute_volume_digest())
+        {
             catalog = CatalogCopy { hosts: catalog.hosts, ..directory.get_catalog().clone() };
         }
         if !catalog.hosts.is_empty() || !catalog.volumes.is_empty() {

@@ -1,5 +1,6 @@
 """The upgrade from 0.1.0 loses nothing, also after a crash or with one host left behind."""
 
+import signal
 import time
 
 from harness.blocks import (
@@ -115,9 +116,8 @@ def drain_beside_old_reconciler():
 @register_case()
 def recover_beside_old_reconciler():
     """After a recovery from a stale copy, a host returns with the last copy of a write."""
-    cluster, (stale_host, returning_host, dead_host, via, _) = (
-        upgrade_all_but_reconciler(6)
-    )
+    cluster, hosts = upgrade_all_but_reconciler(6)
+    stale_host, returning_host, dead_host, via, _ = hosts
     old_id = cluster.show_volume(via=via)["id"]
     with cluster.connect_client(via) as client:
         client.write_block(0, "old")
@@ -127,8 +127,12 @@ def recover_beside_old_reconciler():
     time.sleep(1)
     cluster.kill_nodes(returning_host, dead_host)
     cluster.start_nodes(stale_host)
+    # `recover` is refused for as long as a host of another release is heard.
+    (old_host,) = set(cluster.nodes) - set(hosts)
+    cluster.signal_nodes(signal.SIGSTOP, old_host)
     cluster.retry_cli("volume recover disk --dry-run", via=via)
     cluster.run_cli("volume recover disk --yes", via=via)
+    cluster.signal_nodes(signal.SIGCONT, old_host)
     cluster.start_nodes(returning_host)
     is_deleted = wait_until(
         lambda: "deleting a leftover replica" in read_log(returning_host), 70, 1

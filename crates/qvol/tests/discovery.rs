@@ -214,8 +214,12 @@ fn abandoned_volume_keeps_its_name_until_its_majority_deletes_it() {
     cluster.control_nodes("start", &lost);
     run_qemu_io(&cluster.get_uri("node6", "disk"), &[READ_OLD]);
     let delete = ["volume", "delete", "disk", "--id", &old_id];
-    let leftover = cluster.find_problem("leftover_volume").unwrap();
-    assert_contains(leftover["action"].as_str().unwrap(), &format!("`qvol {}`", delete.join(" ")));
+    // A node that has just started reports from its old cache until it has read the store.
+    wait_until("status prints the command that deletes it", || {
+        let command = format!("`qvol {}`", delete.join(" "));
+        let problem = cluster.find_problem("leftover_volume");
+        problem.is_some_and(|it| it["action"].as_str().unwrap().contains(&command))
+    });
     cluster.run(&delete);
     create_disk(&cluster, &["node1", "node2", "node3"], WRITE_NEW);
     assert_read_in_time(&cluster.get_uri("node6", "disk"), READ_NEW);

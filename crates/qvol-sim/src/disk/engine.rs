@@ -149,10 +149,13 @@ impl Backend for MappedEngine<SimulatedDisk> {
         disk.set_operation_time(operation_time);
         disk.set_costs(costs);
         disk.stall_until(if is_stalled { Duration::MAX } else { Duration::ZERO });
-        disk.set_capacity(match is_full {
-            true => disk.get_used_bytes(),
-            false => SimulatedDiskOptions::default().capacity_bytes,
-        });
+        disk.set_capacity(SimulatedDiskOptions::default().capacity_bytes);
+        if is_full {
+            disk.fill_file_system();
+        }
+        if conditions.lacks_map_reserve {
+            self.exhaust_map_reserve();
+        }
     }
 
     fn corrupt_block(&mut self, replica: ReplicaId, block: u64) {

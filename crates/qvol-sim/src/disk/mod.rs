@@ -42,6 +42,8 @@ pub struct DiskConditions {
     /// No operation completes.
     pub is_stalled: bool,
     pub is_full: bool,
+    /// On a disk that is full already. It lasts until a restart. Only on [`StorageKind::Engine`].
+    pub lacks_map_reserve: bool,
     /// For blocks, with a reserve of 1 MiB. Only [`StorageKind::Model`] has this limit.
     pub capacity_bytes: u64,
     /// Queries fail as busy. Only on [`StorageKind::Model`].
@@ -57,6 +59,7 @@ impl Default for DiskConditions {
             costs: DeviceCosts::default(),
             is_stalled: false,
             is_full: false,
+            lacks_map_reserve: false,
             capacity_bytes: 1 << 50,
             refuses_queries: false,
         }

@@ -152,10 +152,11 @@ fn a_discard_of_missed_data_fails_if_a_needed_member_has_no_reserve() {
     let cluster = &mut Cluster::new(options, 2 << 20);
     let client = cluster.attach_writer(A);
     cluster.write(client, X);
-    // A later write-back would release the reserve file.
     cluster.run_for(from_millis(5000));
     fill_disks(cluster, &[C]);
-    // In another table page than X.
+    let conditions =
+        DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
+    cluster.set_disk_conditions(C, conditions);
     let missed_block = 300;
     let value = cluster.write(client, missed_block);
     cluster.cut_power(B);

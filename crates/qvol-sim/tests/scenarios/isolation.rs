@@ -233,7 +233,8 @@ fn light_guests_are_isolated_while_a_host_fails_and_resyncs() {
     neighbors.cluster.cut_power(C);
     neighbors.run_for(SECOND / 2);
     neighbors.cluster.start_node(C);
-    let end = neighbors.run_for(SECOND * 3 / 2).end;
+    // A controller that has not noticed the outage waits 1 s for the lost entries, before any resync.
+    let end = neighbors.run_for(SECOND * 5 / 2).end;
     neighbors.check_light_guests(&(start..end));
     assert!(neighbors.cluster.get_counters(C).resync_bytes_received > 4 * MIB);
 }
@@ -344,9 +345,7 @@ fn a_slow_majority_with_a_full_wal_serves_45_volumes_at_depth_1_within_10_s_acro
     assert!(waits.iter().all(|wait| *wait < 10 * SECOND), "{waits:?}");
 }
 
-/// An expected failure. See `journal/bug-large-writes-wait-for-slow-disk.md`.
 #[test]
-#[should_panic(expected = "a write waits over 10 s")]
 fn a_slow_majority_with_a_full_wal_serves_45_volumes_at_depth_16_within_10_s() {
     let loads = [Load { queue_depth: 16, ..SMALL_WRITES }; 45];
     let waits = measure_slow_majority_waits(16 * MIB, &loads, 60 * SECOND, false);

@@ -13,10 +13,10 @@ fn an_unreadable_table_page_stalls_another_volume_for_under_3_s() {
             let client = cluster.attach_writer(A);
             let other_client = cluster.add_client(A, other_volume);
             cluster.write(other_client, X);
-            // A checkpoint writes the table, and a restart empties the table cache.
-            cluster.run_for(from_millis(4000));
+            cluster.write(client, X);
+            // A checkpoint writes the map, and an idle node then empties its cache.
+            cluster.run_for(from_millis(15_000));
             let member = cluster.get_member(B);
-            cluster.restart(B);
             cluster.make_table_unreadable(member);
             cluster.write(client, X);
             // The write-back needs the table only once B knows that the write is committed.

@@ -149,8 +149,13 @@ impl<D: Disk> IoScheduler<D> {
     }
 
     /// Returns the cost of bulk reads and writes at which no further one starts.
-    pub fn get_window(&self) -> u64 {
+    fn get_window(&self) -> u64 {
         self.window.get_size(self.has_light_guest())
+    }
+
+    /// Returns the part of the window that staged payloads may take.
+    pub fn get_staging_window(&self) -> u64 {
+        self.window.get_staging_size(self.has_light_guest())
     }
 
     pub fn has_light_guest(&self) -> bool {
@@ -247,7 +252,9 @@ impl<D: Disk> IoScheduler<D> {
             } else {
                 self.urgent_requests.remove(&(request.start_time, tag));
             }
-            if request.class == IoClass::Light {
+            if request.class == IoClass::Staged {
+                self.window.record_staging_latency(latency, request.cost);
+            } else if request.class == IoClass::Light {
                 self.light_request_count -= 1;
                 self.has_turn = true;
                 self.window.record_light_latency(latency, is_durable, request.is_quiet);

@@ -12,6 +12,9 @@ const MAX_WINDOW: u64 = 4 << 20;
 const INITIAL_LIGHT_WINDOW: u64 = 1 << 20;
 /// A request that takes this long halves the window, so that a vote waits behind no longer queue.
 pub const MAX_LATENCY: Duration = Duration::from_millis(50);
+/// A staged write that takes this long halves the staged data that may be pending. The rest then waits
+/// in the shard's queue, where the volumes' weights apply.
+const MAX_STAGING_LATENCY: Duration = Duration::from_millis(20);
 /// A light request is late after twice its quiet latency plus this. The window follows the median,
 /// and the p99 needs the rest of the 2 ms that a guest is promised.
 const LIGHT_TOLERANCE: Duration = Duration::from_micros(500);
@@ -38,6 +41,8 @@ pub struct Window {
     size: u64,
     /// Follows the latency of light requests, and applies while a light guest is active.
     light_size: u64,
+    /// Follows the latency of staged writes.
+    staging_size: u64,
     /// Of light reads and of light writes: about the lower tercile, while no bulk work runs.
     quiet_latencies: [Duration; 2],
     /// Whether a request has waited for the window since the last light request.
@@ -50,6 +55,7 @@ impl Default for Window {
         Self {
             size: MAX_WINDOW,
             light_size: INITIAL_LIGHT_WINDOW,
+            staging_size: MAX_WINDOW,
             quiet_latencies: [LIGHT_TOLERANCE; 2],
             was_full: false,
             late_write_count: 0,
@@ -60,6 +66,16 @@ impl Default for Window {
 impl Window {
     pub fn get_size(&self, has_light_guest: bool) -> u64 {
         if has_light_guest { self.size.min(self.light_size) } else { self.size }
+    }
+
+    pub fn get_staging_size(&self, has_light_guest: bool) -> u64 {
+        self.get_size(has_light_guest).min(self.staging_size)
+    }
+
+    pub fn record_staging_latency(&mut self, latency: Duration, cost: u64) {
+        let is_late = latency >= MAX_STAGING_LATENCY;
+        let size = if is_late { self.staging_size / 2 } else { self.staging_size + cost / 4 };
+        self.staging_size = size.clamp(MIN_WINDOW, MAX_WINDOW);
     }
 
     pub fn get_device_state(&self) -> DeviceState {

@@ -163,6 +163,7 @@ pub struct SimulatedDisk {
     wal_writes: VecDeque<Range<u64>>,
     written_bytes: u64,
     read_bytes: u64,
+    foreign_bytes: u64,
 }
 
 impl Clone for SimulatedDisk {
@@ -202,6 +203,7 @@ impl SimulatedDisk {
             failing_sync_count: 0,
             written_bytes: 0,
             read_bytes: 0,
+            foreign_bytes: 0,
         }
     }
 
@@ -236,7 +238,12 @@ impl SimulatedDisk {
 
     /// A capacity below [`Self::get_used_bytes`] models another program that fills the disk.
     pub fn set_capacity(&mut self, capacity_bytes: u64) {
-        self.options.capacity_bytes = capacity_bytes;
+        (self.options.capacity_bytes, self.foreign_bytes) = (capacity_bytes, 0);
+    }
+
+    /// Lets another program take all free space, until the next [`Self::set_capacity`].
+    pub fn fill_file_system(&mut self) {
+        self.foreign_bytes += self.get_free_bytes();
     }
 
     /// Lets `skip_count` reads succeed, and makes the next `count` fail.
@@ -296,7 +303,7 @@ impl SimulatedDisk {
     }
 
     fn get_free_bytes(&self) -> u64 {
-        self.options.capacity_bytes.saturating_sub(self.get_used_bytes())
+        self.options.capacity_bytes.saturating_sub(self.get_used_bytes() + self.foreign_bytes)
     }
 
     /// Returns how long a request of `stage_count` stages spends in the device's queue.

@@ -142,6 +142,17 @@ impl<D: Disk> MappedEngine<D> {
         super::check::locate_block(&mut self.io.disk, &self.store, replica, block)
     }
 
+    /// Holds the free blocks until a restart, as if the maps had grown into their reserve.
+    #[cfg(feature = "simulation")]
+    pub fn exhaust_map_reserve(&mut self) {
+        /// For the pages of a small write-back.
+        const KEPT_BLOCK_COUNT: u64 = 8;
+        let (allocator, class) = (&mut self.store.allocator, super::allocator::group::Class::Map);
+        while allocator.get_loaded().block_count > KEPT_BLOCK_COUNT {
+            allocator.allocate_blocks(class, 1);
+        }
+    }
+
     /// Logs `mutation` if the replica exists.
     fn mutate_replica(&mut self, replica: ReplicaId, mutation: ReplicaMutation) {
         if self.store.state.get_replica(replica).is_some() {
@@ -545,7 +556,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn get_capacity(&self, priority: Priority) -> u64 {
-        let is_backlogged = self.placer.get_stager().is_backlogged(self.io.get_window())
+        let is_backlogged = self.placer.get_stager().is_backlogged(self.io.get_staging_window())
             || self.store.space.is_growth_late(&self.store.allocator);
         if is_backlogged && priority != Priority::Light {
             return 0;

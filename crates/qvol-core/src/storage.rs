@@ -310,8 +310,9 @@ pub trait Storage {
         true
     }
     /// Whether a full disk has space for the version of a discard of `blocks`, if a commit needs it.
-    fn accepts_discard(&mut self, _replica: ReplicaId, _blocks: Range<u64>) -> bool {
-        true
+    /// `None` while metadata is being read for the answer; the caller must ask again.
+    fn accepts_discard(&mut self, _replica: ReplicaId, _blocks: Range<u64>) -> Option<bool> {
+        Some(true)
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query);

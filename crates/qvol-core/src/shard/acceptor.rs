@@ -223,8 +223,9 @@ impl Replica {
                 self.start_query(context, disk, (from, address), token, commit_index, query);
             }
             ReplicaRequest::CheckDiscard { token, blocks } => {
-                let is_accepted =
-                    crate::is_valid_range(&blocks) && disk.storage.accepts_discard(self.id, blocks);
+                // Without a reply, the controller retransmits the request.
+                let is_accepted = crate::is_valid_range(&blocks)
+                    && disk.storage.accepts_discard(self.id, blocks)?;
                 return Some(ReplicaReply::DiscardChecked { token, is_accepted });
             }
             ReplicaRequest::ListVersions { token, blocks } => {

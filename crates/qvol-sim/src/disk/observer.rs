@@ -284,7 +284,7 @@ impl Storage for ObservedStorage {
         self.backend.accepts_overwrites()
     }
 
-    fn accepts_discard(&mut self, replica: ReplicaId, blocks: Range<u64>) -> bool {
+    fn accepts_discard(&mut self, replica: ReplicaId, blocks: Range<u64>) -> Option<bool> {
         self.backend.accepts_discard(replica, blocks)
     }
 

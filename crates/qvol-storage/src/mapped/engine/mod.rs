@@ -691,9 +691,10 @@ impl<D: Disk> Storage for MappedEngine<D> {
             && check_tail_room(&self.store, MAX_ENTRY_BLOCKS) != Err(StorageError::NoSpace)
     }
 
-    fn accepts_discard(&mut self, replica: ReplicaId, blocks: Range<u64>) -> bool {
+    fn accepts_discard(&mut self, replica: ReplicaId, blocks: Range<u64>) -> Option<bool> {
         let answer = placer::has_room_for_discard(&mut self.store, replica, blocks);
-        self.require_room(answer) != Err(StorageError::NoSpace)
+        let room = self.require_room(answer);
+        (room != Err(StorageError::Busy)).then_some(room.is_ok())
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {

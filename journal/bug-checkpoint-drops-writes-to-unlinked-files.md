@@ -1,4 +1,4 @@
-# A checkpoint drops acknowledged writes to unlinked files (open)
+# A checkpoint drops acknowledged writes to unlinked files
 
 **Found by** an independent model-run test of f45c41b, which is an incomplete fix.
 
@@ -15,3 +15,5 @@ So the failed sync postpones the loss by 10 s. Syncs in the mapped layout have n
 **No fix was tried.** f45c41b stays, because [its old bug](bug-interrupted-move-unlinks-open-files.md) lost writes while status and `ok-to-stop` reported no problem.
 
 **Test.** Both variants of `unlinked_files.only_block_files_are_moved`, expected failures.
+
+**Fixed later.** A checkpoint first compares every name with its inode, and the [directory is pinned](pinned-directory.md). The `unlinked_files` and `moved_directories` cases pass.

@@ -25,7 +25,7 @@ A second independent model-run test showed that the first version accepted every
 | With another host down, the member reached 0 bytes, and discards hung | It took every discard that a commit needed | The controller asks it first with `CheckDiscard`, and answers ENOSPC below a quarter of the reserve |
 | After discards of 16 MiB each, another volume's overwrite got ENOSPC | The estimate counts one page for a discard, which took 16 once the summary had 8,192 ranges | A write-back whose pages would use the reserve keeps up to 131,072 ranges. Beyond those, the estimate is still too low |
 
-**Left (open).** Those discards now fail, although discards should work on a full disk. A majority must store each one's version, and the sparse table takes 4 KiB for it.
+**Left in the sparse layout.** Those discards now fail, although discards should work on a full disk. A majority must store each one's version, and the sparse table takes 4 KiB for it.
 A list of ranges in the checkpoint would take less, but changes the format and only moves the limit.
 
 **Tests.** The regression cases `full_disks.discards_of_skipped_writes`, `missed_discard_below_resync_cursor`, and `discards_on_full_member`, whose `peer_down` is expected to fail.
@@ -34,3 +34,6 @@ A list of ranges in the checkpoint would take less, but changes the format and o
 A minimum count of successes was tried and dropped before it ever failed: the count varied from 123 to 1,654 between runs.
 
 **Cost.** One more byte in each entry on the wire, and two more messages. A discard waits for one more answer while its commit needs a full, stale member. Each refused pass scans the whole volume. A nearly full disk can have larger checkpoints.
+
+**In the mapped layout** a discard's version takes 24 bytes, and `peer_down` passes. The same refusals begin once half of the maps' reserve is used. Porting the simulator's
+scenario showed that `CheckDiscard` was accepted whenever the map's page was not cached. It now gets no reply until the page is read.

@@ -1,4 +1,4 @@
-# An `mv` that is interrupted at the WAL needs `recover` (open)
+# An `mv` that is interrupted at the WAL needs `recover`
 
 **Found by** an independent model-run test of f45c41b, which introduced it.
 
@@ -13,3 +13,5 @@ All replicas stay in doubt, which breaks BR4, although the files and the WAL are
 **No fix was tried.** f45c41b stays, because [its old bug](bug-interrupted-move-unlinks-open-files.md) lost writes while status and `ok-to-stop` reported no problem.
 
 **Test.** `unlinked_files.move_is_interrupted_at_wal.late_stop`, an expected failure. `.immediate_stop` passes.
+
+**Fixed later.** A moved file blocks the shard, and [no failed write records damage](failed-writes-mean-absence.md). `.late_stop` passes.

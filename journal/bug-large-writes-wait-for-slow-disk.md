@@ -33,3 +33,5 @@ small writers at depth 16, a restart of the slow host, and a fault of 180 s. Non
 
 The audit's untraced wait of 11.2 s, when all volumes slowed fivefold, was not reproduced: with all disks at 200 instead of 1,000 operations a second for 10 s,
 the longest wait is 6.2 s (`a_fivefold_slowdown_of_all_disks_delays_no_write_by_10_s`).
+
+**In the mapped layout,** the simulator's scenario of 45 volumes at depth 16 with a WAL of 16 MiB passes. The other rows were not measured again.

@@ -14,7 +14,4 @@ A checkpoint's file also reserves at least 320 KiB, which holds the largest entr
 
 **Cost.** After a crash before the following checkpoint, those regions count as allocated, and their first write depends on the file system's free space.
 
-**Left.** A full disk has no spare region. So it takes overwrites only if a checkpoint has room for 4 MiB of tail for each replica, and else
-they get ENOSPC as before (the expected failure `full_disks.mapped_overwrite_beside_many_replicas`). The checkpoint still waits for free space if
-another program fills the file system while the tails exceed `wal_size / 4` and the spare regions (the expected failure
-`mapped_space::checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system`). Storing long tails in the data files would end both.
+**Left.** A full disk has no spare region, so it took overwrites only if a checkpoint had room for 4 MiB of tail for each replica. [Spilled tails](spilled-tails.md) ended that.

@@ -1,4 +1,4 @@
-# Writes wait for minutes after a recovery from a copy that lost its map (open)
+# Writes wait for minutes after a recovery from a copy that lost its map
 
 **Found by** 2 of 6,000 fresh simulator seeds (25003786 and 25005778 on 57e7f63). Not run on real processes. Their traces exceed 4 GB.
 
@@ -11,3 +11,5 @@
 `--allow-single-copy` avoids the wait.
 
 **Test.** The expected failure `a_large_volume_is_writable_after_a_recovery_from_a_copy_that_lost_its_map`, in the simulator.
+
+**Fixed later.** Without the sparse tables, a corrupt run can have any length, so one round trip copies the range. That scenario passes.

@@ -1,4 +1,4 @@
-# With an unlinked file, status reports serving replicas as unreachable (open)
+# With an unlinked file, status reports serving replicas as unreachable
 
 **Found by** an independent model-run test of f45c41b, which introduced it.
 
@@ -12,3 +12,5 @@ Status says that each host's disk "hangs or has failed", and advises replacing i
 **No fix was tried.** f45c41b stays, because [its old bug](bug-interrupted-move-unlinks-open-files.md) lost writes while status and `ok-to-stop` reported no problem.
 
 **Test.** `unlinked_files.status_of_unaffected_volume`, an expected failure.
+
+**Fixed later.** A moved file blocks the whole shard, so what status reports is true. A [pinned directory](pinned-directory.md) refuses the move.

@@ -1,4 +1,4 @@
-# An unlinked file stalls a volume whose files are intact (open)
+# An unlinked file stalls a volume whose files are intact
 
 **Found by** an independent model-run test of f45c41b, which introduced it.
 
@@ -12,3 +12,5 @@ It is intermittent: 3 of 4 runs, against 0 of 4 on 0f45742, and 0 of 6 without t
 **No fix was tried.** f45c41b stays, because [its old bug](bug-interrupted-move-unlinks-open-files.md) lost writes while status and `ok-to-stop` reported no problem.
 
 **Test.** `unlinked_files.writes_of_unaffected_volume`, an expected failure. Its control without the unlink is not in the suite, because its latency depends on the machine's load.
+
+**Fixed later.** No replica has files of its own any more, and a [pinned directory](pinned-directory.md) refuses the move.

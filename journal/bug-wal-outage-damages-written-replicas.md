@@ -25,3 +25,5 @@ In `io_errors`, `wal_outage_damages_only_the_replicas_that_wait_for_it` asserted
 
 - An unwritable replica ignored the reads that a controller sends to a lost member, so its only intact copy of a block repaired nothing. It now answers them as a replica in doubt does (`unwritable_sources`).
 - In the mapped layout, a failing WAL did not restart the checkpoint's timeout, so an outage that ended 1 s later for the other files caused doubt (`uneven_outages`).
+
+Both timeouts that led to doubt [were removed later](failed-writes-mean-absence.md).

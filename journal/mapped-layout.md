@@ -5,7 +5,7 @@
 On thin volumes, most writes are first writes, followed by trims and a deletion. Under the sparse files each of those is work
 for the file system: 0.1.0 ran at 0.7 to 0.9 of Ceph's rate on them, and at 0.14 to 0.31 once its files were fragmented
 (`real-size-rows.md`). The files also caused about ten faults: slow deletions, descriptors and inodes that run out, ENOSPC for an
-overwrite, checkpoints that encode every summary, and a resync that reads a whole table. `docs/mapped-layout.md` describes the result.
+overwrite, checkpoints that encode every summary, and a resync that reads a whole table. `docs/storage.md` describes the result.
 
 ## Decisions
 

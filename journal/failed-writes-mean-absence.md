@@ -1,0 +1,22 @@
+# A failed write means absence, never doubt
+
+**Problem.** Replicas went into doubt after 10 s of failed write-backs, or 10 minutes of failed WAL writes. Four bugs came from those timers
+([one](bug-wal-outage-damages-idle-replicas.md), [two](bug-wal-outage-damages-written-replicas.md), [three](bug-interrupted-move-needs-recover.md), [four](bug-unlinked-file-stalls-other-volumes.md)).
+Each time, an outage of two disks needed `recover`, although nothing was lost.
+
+**Why nothing is lost.** All I/O is direct, and the WAL keeps a change until a checkpoint has succeeded. A failed write-back is repeated from its start, so it never trusts a sync that follows a failed one.
+
+| Option | Result |
+|---|---|
+| Longer timeouts | The same bugs, later |
+| Retry without a limit, and only count as absent | A written replica would wait for `replace_delay` instead of 10 s |
+| Retry without a limit, and answer `Lost` from memory after 10 s | Chosen. A majority replaces the replica, and without one it votes again after the outage |
+
+The last already existed for the WAL. It now covers the write-back: the replicas with changes to write back, and all once the WAL is full.
+
+**Moved files.** The link check in each sync turned an unlinked file into a failed write, and so into doubt. Now the checkpoint's write compares each name with its inode, so the WAL is never trimmed past a moved file.
+One watch in the node (`disk_watch.rs`) replaces three, and blocks the shard within 0.1 s.
+
+**Cost.** The sparse layout could give up one replica's files. Now one sector that stays unwritable stops all checkpoints, and every replica of the disk is replaced. Drives remap a sector when it is written, so such a drive is failing anyway.
+
+**Tests.** `io_errors` and `mapped_files` in `qvol-storage`, and the regression cases `wal_outages` and `unlinked_files`.

@@ -1,0 +1,28 @@
+# The data files are in an immutable directory
+
+**Problem.** `mv` to another file system copies each file and unlinks it later. On a majority of running nodes, that lost the writes in between (`moved_directories`).
+No check can find it in time: during the copy, nothing about the file changes.
+
+| Option | Result |
+|---|---|
+| Watch for the unlink | Tried [twice](bug-checkpoint-drops-writes-to-unlinked-files.md). It ends the loss after the unlink, and not the one before it |
+| The immutable attribute on the files | They cannot be written |
+| On the data directory | `format`, the catalog's fallback and the [import](../docs/import.md) need to create and remove files there |
+| On a subdirectory, with every file created beforehand | Chosen. `mv` copies, fails to unlink, and the node keeps the only current files |
+
+**Decisions.**
+
+- The node has no privileges, so `qvol-pin.service` sets the attribute. It reads only the root-owned config, and follows no symbolic link in the directory that the node's user can write.
+  It is not an `ExecStartPre`, because the files do not exist before the first start, and a hung disk must not fail the node's start.
+- The directory stays pinned after a stop. Otherwise an `mv` that began under the running node could still delete the files.
+- An unpinned disk is a note in `qvol status`, and not a problem. As a problem, it would fail `status` on every cluster without root, such as `qvol dev`.
+- There are 64 data files, which limits a disk to 240 TiB. Empty ones cost an inode each.
+- 0.2.0's files move by `rename`, after `format` has version 8, so an earlier release never sees half of them. A start resumes the move, and refuses a name that exists in both places.
+
+**`data=journal`.** There ext4 accepts `O_DIRECT` and uses the page cache, which marks a page clean after a failed write. A read would then return data that the disk lacks.
+The mount options do not show `chattr +j` or fscrypt, which do the same. So the start tries a misaligned read, which only a buffered file accepts, and refuses the directory.
+The check is skipped if the file system has no block for the probe.
+
+**Left.** An unpinned disk can still lose writes to `mv`.
+
+**Tests.** The regression cases `pinned_directories`, `moved_directories`, `unlinked_files` and `file_systems`, and `mapped_files` in `qvol-storage`.

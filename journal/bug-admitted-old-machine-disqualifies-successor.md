@@ -17,3 +17,5 @@ The first hello from an older disk is refused only if the connected process has 
 **The alias was undone.** An independent model-run test lost a write through it: witnesses and the marker followed only the alias, so a second revert to the same snapshot
 went unnoticed (`repeated_reverts.second_revert.machine`). `old_machines.new_machine_reboots` and `host_moved_as_disk_image` are expected failures again.
 With the shorter refusal, a stop of 4 s of the new machine is enough for them.
+
+**Closed** by [cohorts](cohorts.md), which replaced these mechanisms.

@@ -16,3 +16,5 @@ always has that position. The recovered position would show more reverts, but an
 From reading the code, a snapshot that was taken during the previous boot also stays undetected.
 
 **Tests.** `aliased_reverts.revert_after_alias.marker_lost`. `.restarted` is an expected failure.
+
+**Closed** by [cohorts](cohorts.md), which replaced these mechanisms.

@@ -23,3 +23,5 @@ The cost: if the newer machine loses power, the older one is refused until the p
 
 **Still open.** A disk without replicas reports its position at once: `an_empty_old_machine_does_not_disqualify_its_successor`. Withholding that too was tried. Two simulator tests of late
 evidence rely on such a position, so it was undone.
+
+**Closed** by [cohorts](cohorts.md), which replaced these mechanisms.

@@ -1,4 +1,4 @@
-# A copy's start without markers disqualifies the original (open)
+# A copy's start without markers disqualifies the original
 
 **Found by** an independent model-run test of ecbbe33, which introduced it.
 
@@ -13,3 +13,5 @@ The untouched original's replicas are lost, and `declare-exact` is refused. With
 **No fix was tried.** ecbbe33 stays, because [its old bug](bug-machine-revert-after-lost-marker.md) lost a write.
 
 **Test.** `former_positions.original_starts_after_abandoned_move.markers_removed`, an expected failure.
+
+**Closed** by [cohorts](cohorts.md), which replaced these mechanisms.

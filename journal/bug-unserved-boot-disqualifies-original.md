@@ -1,6 +1,6 @@
 # The marker of a boot that served nothing disqualifies the original
 
-Found by an independent model-run test of bfd3d9d, of which it is a regression. It is open.
+Found by an independent model-run test of bfd3d9d, of which it is a regression.
 
 **Symptom.** A host is moved, and the new machine's first start reaches no peer. The data directory is copied again, and started with the network.
 The move is abandoned. The untouched original's replicas are lost, and `declare-exact` is refused. With another host down, the volume has no majority.
@@ -12,3 +12,5 @@ The move is abandoned. The untouched original's replicas are lost, and `declare-
 and was not tried. bfd3d9d stays, because [its bug](bug-machine-revert-after-restore.md) lost a write.
 
 **Test.** `former_positions.original_starts_after_abandoned_move.copied_twice`, an expected failure. `.copied_once` is the control.
+
+**Closed** by [cohorts](cohorts.md), which replaced these mechanisms.

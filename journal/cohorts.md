@@ -47,6 +47,14 @@ A record of 64 bytes lies within one sector, so it is as atomic, and 63 fit in o
 | A replica that keeps its vote after late evidence stays in a contradicted cohort, and every candidate drops its promise | It moves to a new cohort, and that is a vote of the old one. This replaces the second boot that such a start used to record |
 | A witness drops a superseded stamp while the verdict is not durable | The shard publishes its check only after that sync |
 
+## Checks
+
+Eleven rules were each broken in turn, in a temporary build, and `rollback_evidence.rs` failed for every one: positions as a plain counter, a marker that is overwritten, only intact cohorts published,
+a stamp dropped at deletion, no runtime marker, no adoption from witnesses, no bound for a new marker, a start that votes, one cohort for each disk, no sync at the first vote, and no recovered position.
+
+Saving one stamp to both markers takes 2.2 to 2.3 µs, against 3.6 to 3.8 µs for the one JSON marker of 0.2.0 (medians of 100,000 alternating saves, 5 runs, the dev profile, on a loaded machine).
+The acknowledgement has the same size, and its witness no longer allocates. A cohort's first vote in a start adds one node record and one sync of the marker.
+
 ## The upgrade
 
 The disk's id and each alias become cohorts, so the old markers and witness records are stamps as they stand. Intact replicas go under the published id, and copied ones under the disk's.

@@ -85,6 +85,10 @@ impl Run {
             }
             (DiskFault::PartialRestore, Some((_, backup))) => self.world.restore_some_files(backup),
             (DiskFault::Restore, Some((_, backup))) => self.restore_backup(host, backup),
+            // A reinstalled host has kept its data disk.
+            (DiskFault::UncleanMove, _) if self.rng.draw_percent(30) => {
+                self.world.remove_markers(host)
+            }
             (DiskFault::UncleanMove, _) => self.world.copy_directory(host),
             _ => self.world.wipe_disk(host),
         }

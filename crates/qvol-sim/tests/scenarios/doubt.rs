@@ -118,14 +118,14 @@ fn an_unreadable_tail_entry_is_restored_without_a_read() {
 fn a_write_survives_wal_damage_however_late_its_other_holder_is() {
     let blocked_count = Cell::new(0);
     // A is the controller, whose own writes have no witness.
-    for (damaged, holder) in [(A, B), (B, A)] {
+    for (damaged, holder, defect_count) in [(A, B, 1), (B, A, 1), (A, B, 7), (B, A, 7)] {
         run_scenario(|cluster| {
             let client = cluster.attach_writer(F);
             cluster.run_for(from_millis(1100));
             let appends = cluster.intercept(Action::Drop, ANY, &[C], match_request!(Append { .. }));
             let value = cluster.write(client, X);
             [A, B].into_iter().for_each(|node| cluster.cut_power(node));
-            cluster.damage_directory(damaged, Damage::WalRot);
+            (0..defect_count).for_each(|_| _ = cluster.damage_directory(damaged, Damage::WalRot));
             cluster.rewind_markers(damaged);
             cluster.remove_rules(&[appends]);
             cluster.start_node(damaged);
@@ -139,8 +139,9 @@ fn a_write_survives_wal_damage_however_late_its_other_holder_is() {
             scrub_if_corrupt(cluster, damaged);
         });
     }
-    // Half of the 32 runs are on the model, where all damage counts. Some on the engine is harmless.
-    assert!(blocked_count.get() > 16, "{blocked_count:?}");
+    // Half of the 64 runs are on the model, where all damage counts. On the engine, one defect often
+    // hits only padding or data, which causes no doubt.
+    assert!(blocked_count.get() > 32 + 8, "{blocked_count:?}");
 }
 
 /// No client reads `SCRATCH_BLOCK`, so damage to its data on `node` lasts until a scrub. That would

@@ -188,6 +188,7 @@ fn write_connections(writer: &mut MetricWriter<'_>, metrics: &LoopMetrics) -> fm
 }
 
 fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
+    let list_imports = || host.replicas.iter().filter_map(|replica| replica.import);
     let count_resyncs = |is_running: bool| {
         let resyncs = host.replicas.iter().filter_map(|replica| replica.resync);
         resyncs.filter(|resync| resync.is_running == is_running).count() as u64
@@ -233,6 +234,8 @@ fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
         ("incidents", "Violated invariants and losses of state that this node has found since its start.", host.incidents.len() as u64),
         ("resyncs_running", "Resyncs into this host that are copying.", count_resyncs(true)),
         ("resyncs_waiting", "Resyncs into this host that wait for admission.", count_resyncs(false)),
+        ("imports", "Replicas of an earlier release that are not fully converted.", list_imports().count() as u64),
+        ("import_remaining_bytes", "Data that is still in an earlier release's files.", list_imports().map(|it| it.remaining_bytes).sum()),
     ];
     gauges.into_iter().try_for_each(|(name, help, value)| writer.write_gauge(name, help, value))
 }

@@ -19,7 +19,7 @@ use std::{
     process::Command,
 };
 
-use common::{TestCluster, run_command, run_qemu_io};
+use common::{TestCluster, run_command, run_qemu_io, wait_until};
 use qvol_transport::credentials::Authority;
 use tempfile::TempDir;
 
@@ -57,7 +57,7 @@ fn extract_fixture(archive_name: &str) -> TempDir {
     directory
 }
 
-/// Returns the block tables of all nodes. Their file names are the replica ids.
+/// Returns the block tables that no import has removed yet.
 fn list_table_files(directory: &Path) -> Vec<PathBuf> {
     let entries = NODES
         .iter()
@@ -103,8 +103,7 @@ fn mapped_data_of_version_0_2_0_is_readable_and_writable() {
 
 fn check_fixture(archive_name: &str, table_count: usize) {
     let directory = extract_fixture(archive_name);
-    let table_files = list_table_files(directory.path());
-    assert_eq!(table_files.len(), table_count);
+    assert_eq!(list_table_files(directory.path()).len(), table_count);
     let mut expected = vec![0; VOLUME_BYTES];
     for (byte, offset, length) in FIXTURE_WRITES {
         expected[offset..][..length].fill(byte);
@@ -128,11 +127,16 @@ fn check_fixture(archive_name: &str, table_count: usize) {
     // The cluster rebuilds an unreadable cache, catalog or replica, which would hide the failure.
     for node in cluster.list_nodes() {
         let log = node.read_log();
-        for message in ["ignoring the catalog cache", "the store is new or restored"] {
+        for message in [
+            "ignoring the catalog cache",
+            "the store is new or restored",
+            "replica is damaged",
+            " replaced ",
+        ] {
             assert!(!log.contains(message), "unexpected {message:?} from {}:\n{log}", node.name);
         }
     }
-    assert_eq!(list_table_files(cluster.get_directory()), table_files);
+    wait_until("the end of the imports", || list_table_files(cluster.get_directory()).is_empty());
 
     // An unaligned write merges with a written back block and with a block from the WAL.
     run_qemu_io(&cluster.get_uri("node2", VOLUME), &["write -P 0x99 15000 3000"]);

@@ -1,6 +1,5 @@
 """Sparse directories are imported under load, in turns, on a full disk and across crashes."""
 
-import contextlib
 import os
 import random
 import threading
@@ -9,7 +8,7 @@ import time
 from harness.blocks import BLOCK_SIZE, MIB, build_block, overwrite_file
 from harness.dev_cluster import DevCluster
 from harness.nbd_client import NbdError
-from harness.processes import get_program, start_thread
+from harness.processes import get_program, run_command, start_thread
 from harness.verdicts import (
     check_promise,
     log_message,
@@ -177,6 +176,23 @@ def another_program_has_filled_the_disks(variant):
     wait_for_imports(cluster)
 
 
+@register_case(*PROGRAMS)
+def earlier_release_refuses_an_upgraded_directory(variant):
+    cluster = DevCluster(3, program=PROGRAMS[variant])
+    restart_on_new_version(cluster, "node1")
+    cluster.stop_nodes("node1")
+    result = run_command(
+        get_program(PROGRAMS[variant]),
+        *cluster.nodes["node1"].arguments,
+        check=False,
+        timeout=20,
+    )
+    check_promise(
+        result.returncode and "has format version" in result.text,
+        f"it says {result.text!r}",
+    )
+
+
 @register_case()
 def replicas_take_turns():
     """Status shows at most one replica at work, and its progress."""
@@ -248,9 +264,12 @@ def host_starts_alone(variant):
     check_promise(is_imported == (variant == "short"), f"{is_imported=}")
 
 
-@register_case()
-def sole_unconfirmed_copy_waits_for_the_silent_voter():
-    """node1's device has zeroed a block that node3 has missed. node2 is down while node3 catches up."""
+@register_case("returned", "wiped")
+def sole_unconfirmed_copy_waits_for_the_silent_voter(variant):
+    """node1's device has zeroed a block that node3 has missed. node2 is down while node3 catches up.
+
+    With `wiped`, the operator gives node2's copy up, which ends the wait.
+    """
     cluster = DevCluster(3, program="QVOL_OLD")
     cluster.create_volume(size="64MiB")
     with cluster.connect_at_controller() as client:
@@ -267,9 +286,14 @@ def sole_unconfirmed_copy_waits_for_the_silent_voter():
     require_condition(lambda: cluster.search_logs("resync finished"), 30, "the resync")
     labels = [cluster.try_read_label("node1", timeout=12, index=it) for it in (0, 1)]
     check_promise(labels == ["timeout", "data"], f"without node2, {labels=}")
+    if variant == "wiped":
+        cluster.wipe_node("node2")
     cluster.start_nodes("node2")
     wait_for_imports(cluster)
+    cluster.wait_until_healthy()
     cluster.kill_nodes("node2")
-    with contextlib.closing(cluster.connect_client("node3")) as client:
-        label = client.read_label(0)
-    check_promise(label == "data", f"after the imports, {label=}")
+    label, expected = (
+        cluster.try_read_label("node3"),
+        {"wiped": "zeroes"}.get(variant, "data"),
+    )
+    check_promise(label == expected, f"after the imports, {label=}")

@@ -61,15 +61,20 @@ impl ConfirmationState {
     }
 }
 
+/// Returns the shortest range that has all blocks of `runs`.
+fn find_span<'a>(runs: impl Iterator<Item = &'a BlockRun>) -> Option<Range<u64>> {
+    runs.map(BlockRun::get_blocks).reduce(|all, it| all.start.min(it.start)..all.end.max(it.end))
+}
+
 impl Replica {
     /// Must be called before `runs` are stored, if they are new here.
     pub fn record_unconfirmed_blocks(&mut self, disk: &mut Disk<impl Storage>, runs: &[BlockRun]) {
-        let unconfirmed = runs.iter().filter(|run| run.is_unconfirmed()).map(BlockRun::get_blocks);
-        let Some(blocks) = unconfirmed.reduce(|first, last| first.start..last.end) else { return };
+        let unconfirmed = runs.iter().filter(|run| run.is_unconfirmed() && run.is_well_formed());
+        let Some(blocks) = find_span(unconfirmed) else { return };
         let state = &mut self.repair.confirmation;
         let mut recorded = self.record.unconfirmed_blocks.clone();
         for set in [&mut state.unchecked_blocks, &mut state.added_blocks, &mut recorded] {
-            set.insert(blocks.start..blocks.end.max(blocks.start + 1));
+            set.insert(blocks.clone());
             limit_range_count(set, MAX_RANGE_COUNT);
         }
         self.save_unconfirmed_blocks(disk, recorded);
@@ -203,8 +208,7 @@ impl Confirmer {
         let blocks = Vec::from_iter(blocks.filter(BlockRun::is_unconfirmed));
         let silent_voters = &replica.repair.confirmation.silent_voters;
         let peers = replica.list_peer_voters().filter(|it| !silent_voters.contains(&it.replica));
-        let span =
-            blocks.iter().map(BlockRun::get_blocks).reduce(|first, last| first.start..last.end);
+        let span = find_span(blocks.iter());
         let peers = Vec::from_iter(peers.filter(|_| span.is_some()));
         let comparison = PeerComparison::start(context, replica, peers, span.unwrap_or_default());
         (check.blocks.end, check.comparison) = (next_block, Some((blocks, comparison)));

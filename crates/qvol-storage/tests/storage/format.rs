@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
-use qvol_core::{BlockContent, Operation, RecordKey, Storage};
+use qvol_core::{BlockContent, BlockData, BlockRun, Operation, RecordKey, Storage};
 use qvol_storage::{
     DIRECTORY_VERSION, Disk, DiskError, EngineOptions, FORMAT_VERSION, FileDiskOptions, FileId,
     MappedEngine, Request, SimulatedDisk,
@@ -198,6 +198,17 @@ fn committed_entry_in_a_torn_batch_of_format_1_stays_unconfirmed_if_its_block_co
     assert!(harness.read(FIRST, 0..1)[0].is_unconfirmed(), "the import has confirmed it");
     let renewed = build_data(1..2, 1);
     assert_eq!(harness.read(FIRST, 1..2)[0].content, BlockContent::Data(renewed));
+}
+
+#[test]
+fn import_does_not_undo_the_repair_of_an_unconfirmed_block_that_it_has_read() {
+    let mut harness = Harness::open(load_sample(2, 0), EngineOptions::for_simulation());
+    let mut run = harness.read(FIRST, 1..2).remove(0);
+    let repair = BlockRun { content: BlockContent::Data(build_data(1..2, 1)), ..run };
+    run.content = BlockContent::Data(convert_to_legacy(BlockData::new(vec![0; 4096].into())));
+    harness.repair_blocks(FIRST, vec![repair]).unwrap();
+    harness.import_blocks(FIRST, 0..2, vec![run]).unwrap();
+    harness.assert_data(FIRST, 1..2, 1);
 }
 
 #[test]

@@ -7,6 +7,7 @@ import time
 
 from harness.blocks import BLOCK_SIZE, MIB, build_block, overwrite_file
 from harness.dev_cluster import DevCluster
+from harness.disks import VOLATILE_DISK
 from harness.nbd_client import NbdError
 from harness.processes import get_program, run_command, start_thread
 from harness.verdicts import (
@@ -297,3 +298,35 @@ def sole_unconfirmed_copy_waits_for_the_silent_voter(variant):
         {"wiped": "zeroes"}.get(variant, "data"),
     )
     check_promise(label == expected, f"after the imports, {label=}")
+
+
+@register_case("data", "zeroes")
+def block_is_unreadable(variant):
+    """node2's device cannot read a block. Data is repaired. Unconfirmed zeroes wait for the operator."""
+    cluster = DevCluster(
+        4, program="QVOL_OLD", disk=VOLATILE_DISK, disk_nodes=["node2"]
+    )
+    cluster.create_volume(size="64MiB")
+    with cluster.connect_at_controller() as client:
+        client.write(0, build_block("data", 0) + bytes(BLOCK_SIZE))
+    path, offset = cluster.find_block("node2")
+    time.sleep(5)
+    cluster.stop_nodes(*cluster.nodes)
+    cluster.disks["node2"].add_bad_sectors(
+        path, offset + BLOCK_SIZE * (variant == "zeroes")
+    )
+    restart_on_new_version(cluster)
+    cluster.wait_for_hosts()
+    if variant == "zeroes":
+        expected = {"node1": "confirming", "node2": "blocked", "node3": "confirming"}
+        wait_until(lambda: get_import_states(cluster) == expected, 30)
+        time.sleep(5)
+        states, label = (
+            get_import_states(cluster),
+            cluster.try_read_label("node1", index=1),
+        )
+        check_promise(states == expected and label == "zeroes", f"{states=}, {label=}")
+        cluster.retry_cli("volume move disk --from node2 --to node4")
+    wait_for_imports(cluster)
+    labels = [cluster.try_read_label("node1", index=index) for index in range(2)]
+    check_promise(labels == ["data", "zeroes"], f"{labels=}")

@@ -27,6 +27,8 @@ use crate::{
 
 /// The time that a repair, or a silent peer, gets before a chunk is read again.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A chunk holds what the rate allows in this time, so it shrinks when guests' latency cuts the rate.
+const CHUNK_TIME: Duration = Duration::from_millis(4);
 /// With less than this fraction of the disk free, no replica waits for its turn.
 const SHORT_SPACE_DIVISOR: u64 = 20;
 
@@ -57,8 +59,13 @@ pub struct ImportChunk {
 }
 
 impl ImportChunk {
-    /// `runs` are the [`crate::Query::Changes`] of `blocks`.
+    /// `runs` are the [`crate::Query::Changes`] of `blocks`. The chunk may have only a prefix of them.
     pub fn new(replica: ReplicaId, blocks: Range<u64>, runs: Vec<BlockRun>) -> Self {
+        // An extent that two chunks shared would be stored in two parts.
+        let aligned_end = blocks.end - blocks.end % MAX_ENTRY_BLOCKS;
+        let blocks = if aligned_end > blocks.start { blocks.start..aligned_end } else { blocks };
+        let runs = (runs.into_iter().filter(|run| run.first_block < blocks.end))
+            .map(|run| run.slice(run.first_block..run.get_blocks().end.min(blocks.end)));
         let split_run = |run: BlockRun| {
             let Range { start, end } = run.get_blocks();
             let boundary = (start + 1).next_multiple_of(MAX_ENTRY_BLOCKS);
@@ -67,7 +74,7 @@ impl ImportChunk {
                 false => vec![run],
             }
         };
-        let runs = runs.into_iter().flat_map(BlockRun::renew_confirmed_checksums);
+        let runs = runs.flat_map(BlockRun::renew_confirmed_checksums);
         let (mut runs, mut payloads) = (Vec::from_iter(runs.flat_map(split_run)), Vec::new());
         let is_joined = |left: &BlockRun, right: &BlockRun| {
             left.get_data().and(right.get_data()).is_some()
@@ -263,7 +270,9 @@ impl Importer {
             Some(_) => Step::ReadingSource { first_block },
             None => Step::ReadingCopy { first_block, complete_index: disk.get_indexes(id).1 },
         };
-        let query = build_query(blocks, IMPORT_CHUNK_BYTES);
+        let max_bytes = (throttle.get_allowed_bytes(CHUNK_TIME))
+            .clamp(MAX_ENTRY_BLOCKS * BLOCK_BYTES, IMPORT_CHUNK_BYTES.into());
+        let query = build_query(blocks, max_bytes as u32);
         if disk.start_query(context, id, replica.get_weight(), query, QueryOwner::Importer) {
             (self.running, self.may_have_work) = (Some((id, step)), true);
         }

@@ -151,6 +151,11 @@ impl Throttle {
         bytes as u32
     }
 
+    /// Returns the bytes that the rate allows in `time`.
+    pub fn get_allowed_bytes(&self, time: Duration) -> u64 {
+        (self.rate as f64 * time.as_secs_f64()) as u64
+    }
+
     /// Charges `bytes` that an import has read from this disk.
     pub fn charge_local_copy(&mut self, now: Duration, bytes: u64) {
         // The time that the chunk took counts towards its share.

@@ -48,6 +48,8 @@ But if the third host then returns without it, the entry may be torn, and the bl
 
 - A lost page of the tree stands for corrupt blocks at version 1. Merged by version, it would have exposed the older block in the sparse file. It now takes that block's version.
 - The first version let the import use only the space that guests may use. That excludes the map's reserve of 1/64, so a disk over 98% full would have stopped for good, and refused overwrites.
+- On disks that were 90% full, a guest got `ENOSPC` twice in one run. A replica waited for its turn until 5% were free, and was then held at the minimum rate by the guest's own
+  latency, while the guest's overwrites used the rest. Now the limit is 10%, below it nothing throttles the copy or the punches, and the copies leave guests half of their space.
 - The ballast was removed after the new format was recorded, which needs a directory and so space.
 - A deleted replica's files first waited for a checkpoint, which a full disk cannot write without their space.
 - With the tests' WAL of 1 MiB, a chunk spans three generations, and its staged payloads expire. 1 MiB then had 35 gaps. With 16 MiB it has at most 5.

@@ -156,8 +156,10 @@ pub struct ImportProgress {
     pub blocks: Range<u64>,
     /// An estimate of the data in those files.
     pub remaining_bytes: u64,
-    /// False while the next chunk has to wait for space, or for earlier ones to be freed.
-    pub has_room: bool,
+    /// The data that the next chunk may have. Zero while it waits for space, or for earlier ones to be freed.
+    pub max_chunk_bytes: u32,
+    /// Each overwrite of such a block takes new space until it is imported, and little is left.
+    pub is_space_short: bool,
 }
 
 /// Who waits for an entry, a repair or a query.

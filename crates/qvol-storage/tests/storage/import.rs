@@ -205,7 +205,8 @@ fn disk_without_space_serves_and_frees_a_deleted_replica_without_a_checkpoint() 
     let mut harness = sample.open();
     harness.assert_versions(&sample.versions);
     assert!(
-        !harness.accepts_overwrites() && !harness.get_import_progress(SECOND).unwrap().has_room
+        !harness.accepts_overwrites()
+            && harness.get_import_progress(SECOND).unwrap().max_chunk_bytes == 0
     );
     harness.delete_replica(FIRST);
     sample.versions.remove(&FIRST);

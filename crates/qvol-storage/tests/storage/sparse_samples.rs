@@ -92,8 +92,8 @@ pub fn list_sparse_files(disk: &SimulatedDisk) -> Vec<FileId> {
     files.filter(|file| !file.is_mapped()).collect()
 }
 
-pub fn build_scan(blocks: Range<u64>, excluded_versions: RangeSet<LogIndex>) -> Query {
-    Query::Changes { blocks, excluded_versions, max_bytes: IMPORT_CHUNK_BYTES, omits_data: false }
+fn build_scan(blocks: Range<u64>, excluded_versions: RangeSet<LogIndex>, max_bytes: u32) -> Query {
+    Query::Changes { blocks, excluded_versions, max_bytes, omits_data: false }
 }
 
 impl<D: TestDisk> Harness<D> {
@@ -101,7 +101,10 @@ impl<D: TestDisk> Harness<D> {
     pub fn scan_all(&mut self, id: ReplicaId, excluded_versions: &RangeSet<u64>) -> Vec<BlockRun> {
         let (mut blocks, mut all_runs) = (ALL_BLOCKS, Vec::new());
         while !blocks.is_empty() {
-            let result = self.run_query(id, build_scan(blocks.clone(), excluded_versions.clone()));
+            let result = self.run_query(
+                id,
+                build_scan(blocks.clone(), excluded_versions.clone(), IMPORT_CHUNK_BYTES),
+            );
             let Ok(QueryResult::Changes { runs, next_block }) = result else {
                 panic!("{result:?}")
             };
@@ -168,12 +171,12 @@ impl Driver {
                 let mut ids = harness.list_replicas().into_iter();
                 let next = ids.find_map(|id| Some((id, harness.get_import_progress(id)?)));
                 let Some((id, progress)) = next else { return false };
-                if progress.has_room && harness.has_credit() {
+                if progress.max_chunk_bytes > 0 && harness.has_credit() {
                     *self = Self::Reading(id, progress.blocks.start);
                     harness.start_query(
                         Self::TOKEN,
                         id,
-                        build_scan(progress.blocks, <_>::default()),
+                        build_scan(progress.blocks, <_>::default(), progress.max_chunk_bytes),
                     );
                 }
             }

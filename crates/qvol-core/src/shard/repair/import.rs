@@ -8,9 +8,9 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use bytes::Bytes;
 
 use crate::{
-    BLOCK_BYTES, BlockContent, BlockData, BlockRun, DiskSpace, IMPORT_CHUNK_BYTES, ImportState,
-    ImportStatus, LogIndex, MAX_ENTRY_BLOCKS, MAX_VOLUME_BLOCKS, Member, QueryResult,
-    ReplicaAddress, ReplicaId, ReplicaRequest, Storage, StorageError,
+    BLOCK_BYTES, BlockContent, BlockData, BlockRun, IMPORT_CHUNK_BYTES, ImportState, ImportStatus,
+    LogIndex, MAX_ENTRY_BLOCKS, MAX_VOLUME_BLOCKS, Member, QueryResult, ReplicaAddress, ReplicaId,
+    ReplicaRequest, Storage, StorageError,
     shard::{
         VersionList,
         acceptor::Replica,
@@ -29,8 +29,6 @@ use crate::{
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A chunk holds what the rate allows in this time, so it shrinks when guests' latency cuts the rate.
 const CHUNK_TIME: Duration = Duration::from_millis(4);
-/// With less than this fraction of the disk free, no replica waits for its turn.
-const SHORT_SPACE_DIVISOR: u64 = 20;
 
 /// One replica's part. The storage has its cursor, and its record says whether a comparison is due.
 #[derive(Clone, Debug, Default, Hash)]
@@ -102,9 +100,21 @@ impl ImportChunk {
     }
 }
 
-/// Each overwrite of a block that is not imported takes new space, which only its import frees.
-fn is_space_short(space: DiskSpace) -> bool {
-    space.free_bytes < (space.capacity_bytes / SHORT_SPACE_DIVISOR).max(2 * space.reserve_bytes)
+/// The first one goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// Guests would soon get `ENOSPC`, so it waits for no turn, no resync and no throttle.
+    SpaceIsShort,
+    Comparison,
+    Started,
+    NotStarted,
+}
+
+/// A replica's next query.
+struct Plan {
+    rank: Rank,
+    blocks: Range<u64>,
+    max_bytes: u32,
 }
 
 impl Replica {
@@ -137,24 +147,27 @@ impl Replica {
             .filter(|it| it.replica < self.id && !self.import.finished_peers.contains(&it.replica))
     }
 
-    /// Returns the blocks to read next, and a rank by which the lowest goes first.
-    fn plan_import(&self, now: Duration, disk: &Disk<impl Storage>) -> Option<(u8, Range<u64>)> {
+    fn plan_import(&self, now: Duration, disk: &Disk<impl Storage>) -> Option<Plan> {
         if !self.is_intact() || now < self.import.retry_at {
             return None;
         }
         let Some(progress) = disk.storage.get_import_progress(self.id) else {
-            let is_due = self.record.needs_import_comparison && self.has_controller(now);
-            return is_due.then_some((1, self.import.compared_block..MAX_VOLUME_BLOCKS));
+            let blocks = self.import.compared_block..MAX_VOLUME_BLOCKS;
+            let plan = Plan { rank: Rank::Comparison, blocks, max_bytes: IMPORT_CHUNK_BYTES };
+            return (self.record.needs_import_comparison && self.has_controller(now))
+                .then_some(plan);
         };
-        let rank = if is_space_short(disk.storage.get_space()) {
-            0
+        let rank = if progress.is_space_short {
+            Rank::SpaceIsShort
         } else if progress.blocks.start > 0 {
-            2
+            Rank::Started
+        } else if self.has_controller(now) && self.list_import_predecessors().next().is_none() {
+            Rank::NotStarted
         } else {
-            (self.has_controller(now) && self.list_import_predecessors().next().is_none())
-                .then_some(3)?
+            return None;
         };
-        progress.has_room.then_some((rank, progress.blocks))
+        let plan = Plan { rank, blocks: progress.blocks, max_bytes: progress.max_chunk_bytes };
+        (plan.max_bytes > 0).then_some(plan)
     }
 
     fn postpone_import(&mut self, context: &Context, is_blocked: bool) {
@@ -194,6 +207,8 @@ pub(crate) struct Importer {
     running: Option<(ReplicaId, Step)>,
     /// Cleared until the next tick once no replica has work.
     may_have_work: bool,
+    /// The last chunk had [`Rank::SpaceIsShort`].
+    is_unthrottled: bool,
     /// No replica has anything left to import, which is final.
     is_finished: bool,
 }
@@ -204,8 +219,9 @@ impl Importer {
     }
 
     pub fn get_deadline(&self, throttle: &Throttle) -> Option<Duration> {
-        (self.may_have_work && self.running.is_none())
-            .then(|| throttle.get_available_time(Direction::Inbound))
+        let time = throttle.get_available_time(Direction::Inbound);
+        let time = if self.is_unthrottled { Duration::ZERO } else { time };
+        (self.may_have_work && self.running.is_none()).then_some(time)
     }
 
     /// Asks the replicas that come first whether they are done.
@@ -257,22 +273,29 @@ impl Importer {
             return;
         }
         self.may_have_work = false;
-        // A resync restores redundancy, and shares the rate.
-        let is_resyncing =
-            |it: &Replica| it.resync.as_ref().is_some_and(|it| it.get_status(now).is_running);
-        if replicas.values().any(is_resyncing) && !is_space_short(disk.storage.get_space()) {
-            return;
-        }
         let plans = replicas.values().filter_map(|it| Some((it.plan_import(now, disk)?, it)));
-        let Some(((_, blocks), replica)) = plans.min_by_key(|((rank, _), _)| *rank) else { return };
+        let Some((Plan { rank, blocks, mut max_bytes }, replica)) =
+            plans.min_by_key(|(plan, _)| plan.rank)
+        else {
+            return;
+        };
+        self.is_unthrottled = rank == Rank::SpaceIsShort;
+        if !self.is_unthrottled {
+            // A resync restores redundancy, and shares the rate.
+            let mut resyncs = replicas.values().filter_map(|replica| replica.resync.as_ref());
+            if resyncs.any(|resync| resync.get_status(now).is_running) {
+                return;
+            }
+            let allowed_bytes = throttle.get_allowed_bytes(CHUNK_TIME);
+            max_bytes =
+                allowed_bytes.max(MAX_ENTRY_BLOCKS * BLOCK_BYTES).min(max_bytes.into()) as u32;
+        }
         let (id, first_block) = (replica.id, blocks.start);
         let step = match disk.storage.get_import_progress(id) {
             Some(_) => Step::ReadingSource { first_block },
             None => Step::ReadingCopy { first_block, complete_index: disk.get_indexes(id).1 },
         };
-        let max_bytes = (throttle.get_allowed_bytes(CHUNK_TIME))
-            .clamp(MAX_ENTRY_BLOCKS * BLOCK_BYTES, IMPORT_CHUNK_BYTES.into());
-        let query = build_query(blocks, max_bytes as u32);
+        let query = build_query(blocks, max_bytes);
         if disk.start_query(context, id, replica.get_weight(), query, QueryOwner::Importer) {
             (self.running, self.may_have_work) = (Some((id, step)), true);
         }
@@ -292,7 +315,9 @@ impl Importer {
             return replica.postpone_import(context, false);
         };
         let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
-        throttle.charge_local_copy(context.now, bytes.max(BLOCK_BYTES));
+        if !self.is_unthrottled {
+            throttle.charge_local_copy(context.now, bytes.max(BLOCK_BYTES));
+        }
         replica.report_corrupt_blocks(context, &runs, BlockRun::is_corrupt);
         replica.record_repairs(disk, 0..0, &runs);
         match step {

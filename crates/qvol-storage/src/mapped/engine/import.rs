@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use qvol_core::{
-    BLOCK_BYTES, BlockRun, IMPORT_CHUNK_BYTES, ImportProgress, ReplicaId, Storage, StorageError,
+    BLOCK_BYTES, BlockRun, DiskSpace, IMPORT_CHUNK_BYTES, ImportProgress, MAX_ENTRY_BLOCKS,
+    ReplicaId, Storage, StorageError,
 };
 
 use super::MappedEngine;
@@ -16,6 +17,8 @@ use crate::{
 
 /// At most this many times the WAL's size is copied and not yet freed.
 const MAX_DUPLICATED_WAL_COUNT: u64 = 4;
+/// With less than this fraction of the disk free, the import yields to nothing.
+const SHORT_SPACE_DIVISOR: u64 = 10;
 
 impl<D: Disk> MappedEngine<D> {
     pub(super) fn describe_import(&self, id: ReplicaId) -> Option<ImportProgress> {
@@ -24,15 +27,26 @@ impl<D: Disk> MappedEngine<D> {
         Some(ImportProgress {
             blocks: source.get_blocks(),
             remaining_bytes: source.get_data_bytes(),
-            has_room: self.has_room_for_import(),
+            max_chunk_bytes: self.get_max_chunk_bytes(),
+            is_space_short: self.is_space_short(),
         })
     }
 
-    /// The copies take at most half of the free space until their originals are freed.
-    fn has_room_for_import(&self) -> bool {
-        let bytes = self.reclaimer.get_duplicated_bytes();
-        bytes < MAX_DUPLICATED_WAL_COUNT * self.wal.get_capacity()
-            && bytes + u64::from(IMPORT_CHUNK_BYTES) <= self.get_importable_bytes()
+    fn is_space_short(&self) -> bool {
+        let DiskSpace { capacity_bytes, free_bytes, reserve_bytes, .. } = self.get_space();
+        free_bytes < (capacity_bytes / SHORT_SPACE_DIVISOR).max(2 * reserve_bytes)
+    }
+
+    /// Until their originals are freed, the copies take at most half of what guests may use. On a disk
+    /// that is full without them, they take half of what is left.
+    fn get_max_chunk_bytes(&self) -> u32 {
+        let (duplicated_bytes, space) = (self.reclaimer.get_duplicated_bytes(), self.get_space());
+        let is_full = space.free_bytes + duplicated_bytes < space.reserve_bytes;
+        let free_bytes = if is_full { self.get_importable_bytes() } else { space.free_bytes };
+        let bytes = (free_bytes.min(MAX_DUPLICATED_WAL_COUNT * self.wal.get_capacity()))
+            .saturating_sub(duplicated_bytes)
+            .min(IMPORT_CHUNK_BYTES.into());
+        (bytes - bytes % (MAX_ENTRY_BLOCKS * BLOCK_BYTES)) as u32
     }
 
     fn get_importable_bytes(&self) -> u64 {
@@ -83,7 +97,7 @@ impl<D: Disk> MappedEngine<D> {
         self.reclaimer.record_copy(self.store.state.generation, bytes);
         self.open_generation.record_change(self.now, 0);
         self.mutate_replica(id, ReplicaMutation::AdvanceImport(blocks.end));
-        if !self.has_room_for_import() {
+        if self.get_max_chunk_bytes() == 0 {
             self.open_generation.request_write_back(self.now);
         }
         Ok(())
@@ -94,9 +108,8 @@ impl<D: Disk> MappedEngine<D> {
         if !self.reclaimer.advance(position) {
             return;
         }
-        // A full disk refuses writes until this is done.
         let pacing =
-            if self.get_space().is_full { FreePacing::Unpaced } else { FreePacing::AllGuests };
+            if self.is_space_short() { FreePacing::Unpaced } else { FreePacing::AllGuests };
         match self.io.get_free_step(pacing) {
             Ok(step) => match self.reclaimer.start_step(&mut self.store.state, position, step) {
                 Some(request) => self.io.start(Purpose::Reclaim, request),

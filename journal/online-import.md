@@ -50,6 +50,8 @@ But if the third host then returns without it, the entry may be torn, and the bl
 - The first version let the import use only the space that guests may use. That excludes the map's reserve of 1/64, so a disk over 98% full would have stopped for good, and refused overwrites.
 - On disks that were 90% full, a guest got `ENOSPC` twice in one run. A replica waited for its turn until 5% were free, and was then held at the minimum rate by the guest's own
   latency, while the guest's overwrites used the rest. Now the limit is 10%, below it nothing throttles the copy or the punches, and the copies leave guests half of their space.
+- The first confirmer had one budget, and let its passes over old blocks go first. After a voter's absence it stayed behind a resync for good, and a zeroed block at the end
+  was still undecided when the intact copy died (`skipped_voters`; the read waited). New blocks now go first, unthrottled, and a silent voter is asked but not awaited.
 - The ballast was removed after the new format was recorded, which needs a directory and so space.
 - A deleted replica's files first waited for a checkpoint, which a full disk cannot write without their space.
 - With the tests' WAL of 1 MiB, a chunk spans three generations, and its staged payloads expire. 1 MiB then had 35 gaps. With 16 MiB it has at most 5.

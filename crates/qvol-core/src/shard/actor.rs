@@ -121,9 +121,9 @@ impl<S: Storage> Shard<S> {
                 self.set.admit_request(context, from, address, request);
             }
             Message::ToReplica(..) => self.rollback_check.hold_request(context, from, message),
-            Message::FromReplica(_, ReplicaReply::Versions { token, versions }) => {
+            Message::FromReplica(peer, ReplicaReply::Versions { token, versions }) => {
                 scrubber.finish_comparison(context, replicas, token, &versions);
-                self.set.confirmer.handle_versions(token, &versions);
+                self.set.confirmer.handle_versions(peer.replica, token, &versions);
                 self.set.importer.handle_versions(token, &versions);
             }
             Message::FromReplica(peer, ReplicaReply::ImportTurnPassed) => {

@@ -217,7 +217,6 @@ impl<S: Storage> ReplicaSet<S> {
         [
             self.next_admission_at,
             self.scrubber.get_deadline(),
-            self.confirmer.get_deadline(),
             self.importer.get_deadline(&self.throttle),
             self.disk.resume_at,
             self.disk.reads.get_deadline(),
@@ -230,7 +229,7 @@ impl<S: Storage> ReplicaSet<S> {
 
     pub fn tick(&mut self) {
         self.needs_admission = true;
-        self.confirmer.may_have_work = true;
+        self.confirmer.tick();
         self.importer.tick();
     }
 

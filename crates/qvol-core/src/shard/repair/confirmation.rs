@@ -8,8 +8,8 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use rangemap::RangeSet;
 
 use crate::{
-    BLOCK_BYTES, BlockRun, MAX_VOLUME_BLOCKS, Message, QueryResult, ReplicaId, ReplicaReply,
-    Storage, StorageError,
+    BLOCK_BYTES, BlockRun, MAX_VOLUME_BLOCKS, Member, Message, QueryResult, ReplicaId,
+    ReplicaReply, Storage, StorageError,
     block::limit_range_count,
     flow::Backoff,
     shard::{
@@ -23,6 +23,7 @@ use crate::{
         },
         replicas::Replicas,
     },
+    timing::SLOW_TICK,
 };
 
 const CHUNK_BYTES: u32 = 1 << 20;
@@ -32,7 +33,8 @@ const MAX_PASS_INTERVAL: Duration = Duration::from_secs(2);
 /// The controller reads three copies, and writes them back.
 const CONTROLLER_COST_FACTOR: u64 = 6;
 
-/// Each block is checked once when it is found. Passes then repeat what is left in the record.
+/// Each block is checked as soon as it is found, so at the pace of the resync, import or scrub that finds
+/// it. Passes then repeat what is left in the record, at the maximum resync rate.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct ConfirmationState {
     unchecked_blocks: RangeSet<u64>,
@@ -41,12 +43,10 @@ pub(crate) struct ConfirmationState {
     /// Where the running pass continues.
     pass_block: Option<u64>,
     backoff: Backoff,
-    /// The voters that have timed out since the last pass began. No check waits for them.
-    silent_voters: BTreeSet<ReplicaId>,
 }
 
 impl ConfirmationState {
-    fn find_next_block(&mut self, now: Duration, unconfirmed: &RangeSet<u64>) -> Option<u64> {
+    fn find_pass_block(&mut self, now: Duration, unconfirmed: &RangeSet<u64>) -> Option<u64> {
         let find_from = |start: u64| {
             let blocks = unconfirmed.overlapping(start..u64::MAX).next()?;
             Some(blocks.start.max(start))
@@ -54,10 +54,9 @@ impl ConfirmationState {
         let first_block = find_from(0)?;
         self.pass_block = self.pass_block.and_then(find_from);
         if self.pass_block.is_none() && self.backoff.try_attempt(now, MAX_PASS_INTERVAL) {
-            self.silent_voters.clear();
             self.pass_block = Some(first_block);
         }
-        self.pass_block.or_else(|| Some(self.unchecked_blocks.first()?.start))
+        self.pass_block
     }
 }
 
@@ -101,6 +100,7 @@ impl Replica {
 struct Check {
     replica: ReplicaId,
     blocks: Range<u64>,
+    is_pass: bool,
     /// Once they are read: the unconfirmed blocks, as one run each, and the requests for them.
     comparison: Option<(Vec<BlockRun>, PeerComparison)>,
 }
@@ -111,8 +111,11 @@ pub(crate) struct Confirmer {
     /// The replicas take turns, from the one after this.
     last_replica: ReplicaId,
     /// Cleared until the next tick once no replica has work.
-    pub may_have_work: bool,
+    may_have_work: bool,
+    /// Of the passes.
     budget: ByteBudget,
+    /// They have timed out, and not answered since. They are still asked, but no check waits for them.
+    silent_voters: BTreeSet<ReplicaId>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -120,6 +123,9 @@ enum Decision {
     Confirmed,
     /// A voter is silent, or could not read the block.
     Undecided,
+    /// A voter has other data, which the controller repairs at once.
+    Contradicted,
+    /// Only the controller reads tails, and replicas that have no vote.
     NeedsController,
 }
 
@@ -129,13 +135,12 @@ fn decide_block(own: &BlockRun, testimonies: &[Testimony], has_retained: bool) -
     let independent_count = usize::from(!own.is_second_hand())
         + testimonies.iter().filter(|it| **it == Testimony::Independent).count();
     if has(Testimony::Contradiction) {
-        Decision::NeedsController
+        Decision::Contradicted
     } else if has(Testimony::Confirmation) {
         Decision::Confirmed
     } else if has(Testimony::Unknown) {
         Decision::Undecided
     } else if has(Testimony::NoCopy) || (has_retained && independent_count < 2) {
-        // Only the controller reads tails, and replicas that have no vote.
         Decision::NeedsController
     } else {
         Decision::Confirmed
@@ -143,8 +148,8 @@ fn decide_block(own: &BlockRun, testimonies: &[Testimony], has_retained: bool) -
 }
 
 impl Confirmer {
-    pub fn get_deadline(&self) -> Option<Duration> {
-        (self.may_have_work && self.running.is_none()).then(|| self.budget.get_available_time())
+    pub fn tick(&mut self) {
+        self.may_have_work = true;
     }
 
     pub fn advance(
@@ -154,32 +159,48 @@ impl Confirmer {
         replicas: &mut Replicas,
     ) {
         let now = context.now;
-        let is_compared =
-            |it: &mut Check| it.comparison.as_ref().is_some_and(|it| it.1.is_finished(now));
+        let is_compared = |check: &mut Check| {
+            check.comparison.as_ref().is_some_and(|(_, comparison)| {
+                let is_silent = |voter: &Member| self.silent_voters.contains(&voter.replica);
+                comparison.is_finished(now) || comparison.pending.values().all(is_silent)
+            })
+        };
         if let Some(check) = self.running.take_if(is_compared) {
             self.finish_check(context, disk, replicas, check);
         }
-        if self.get_deadline().is_none_or(|deadline| now < deadline) {
+        if self.running.is_some() || !std::mem::take(&mut self.may_have_work) {
             return;
         }
         let mut candidates = Vec::from_iter(replicas.values_mut().filter(|replica| {
             !replica.record.unconfirmed_blocks.is_empty() && replica.has_controller(now)
         }));
-        candidates.sort_by_key(|replica| replica.id <= self.last_replica);
-        let next = candidates.into_iter().find_map(|replica| {
-            let unconfirmed = &replica.record.unconfirmed_blocks;
-            let first_block = replica.repair.confirmation.find_next_block(now, unconfirmed)?;
-            Some((first_block..MAX_VOLUME_BLOCKS, replica))
+        if candidates.is_empty() {
+            return self.silent_voters.clear();
+        }
+        candidates.sort_by_key(|replica| {
+            (
+                replica.repair.confirmation.unchecked_blocks.is_empty(),
+                replica.id <= self.last_replica,
+            )
         });
-        self.may_have_work = false;
-        let Some((blocks, replica)) = next else { return };
+        let next = candidates.into_iter().find_map(|replica| {
+            let state = &mut replica.repair.confirmation;
+            let first_block = match state.unchecked_blocks.first() {
+                Some(blocks) => blocks.start,
+                None if !self.budget.is_available(now) => return None,
+                None => state.find_pass_block(now, &replica.record.unconfirmed_blocks)?,
+            };
+            Some((first_block..MAX_VOLUME_BLOCKS, state.unchecked_blocks.is_empty(), replica))
+        });
+        let Some((blocks, is_pass, replica)) = next else { return };
         let query = build_query(blocks.clone(), CHUNK_BYTES);
         if disk.start_query(context, replica.id, replica.get_weight(), query, QueryOwner::Confirmer)
         {
             replica.repair.confirmation.added_blocks.clear();
-            self.budget.postpone(now);
+            // A pass that waits for its budget resumes at a tick.
+            self.budget.postpone(now.saturating_sub(SLOW_TICK));
             (self.last_replica, self.may_have_work) = (replica.id, true);
-            self.running = Some(Check { replica: replica.id, blocks, comparison: None });
+            self.running = Some(Check { replica: replica.id, blocks, is_pass, comparison: None });
         }
     }
 
@@ -199,23 +220,21 @@ impl Confirmer {
         };
         // The scrubber has these repaired. One that was unreadable may be unconfirmed too.
         replica.record_repairs(disk, 0..0, &runs);
-        self.charge_bytes(
-            context,
-            disk,
-            runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64,
-        );
+        if check.is_pass {
+            let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>();
+            self.charge_bytes(context, disk, bytes as u64);
+        }
         let blocks = runs.iter().filter(|run| run.is_unconfirmed()).flat_map(BlockRun::list_blocks);
         let blocks = Vec::from_iter(blocks.filter(BlockRun::is_unconfirmed));
-        let silent_voters = &replica.repair.confirmation.silent_voters;
-        let peers = replica.list_peer_voters().filter(|it| !silent_voters.contains(&it.replica));
         let span = find_span(blocks.iter());
-        let peers = Vec::from_iter(peers.filter(|_| span.is_some()));
+        let peers = Vec::from_iter(replica.list_peer_voters().filter(|_| span.is_some()));
         let comparison = PeerComparison::start(context, replica, peers, span.unwrap_or_default());
         (check.blocks.end, check.comparison) = (next_block, Some((blocks, comparison)));
         self.running = Some(check);
     }
 
-    pub fn handle_versions(&mut self, token: u64, versions: &VersionList) {
+    pub fn handle_versions(&mut self, voter: ReplicaId, token: u64, versions: &VersionList) {
+        self.silent_voters.remove(&voter);
         if let Some(Check { comparison: Some((_, comparison)), .. }) = &mut self.running {
             comparison.handle_versions(token, versions);
         }
@@ -231,7 +250,7 @@ impl Confirmer {
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
         replicas: &mut Replicas,
-        Check { replica, mut blocks, comparison }: Check,
+        Check { replica, mut blocks, is_pass, comparison }: Check,
     ) {
         let replica = replicas.get_mut(&replica).filter(|replica| replica.is_intact());
         let (Some(replica), Some((mut own_blocks, comparison))) = (replica, comparison) else {
@@ -254,7 +273,8 @@ impl Confirmer {
             match decide_block(&own, &testimonies, has_retained) {
                 Decision::Confirmed => confirmed.push(own.renew_checksums()),
                 Decision::Undecided => is_clear = false,
-                Decision::NeedsController => {
+                Decision::NeedsController if !is_pass => is_clear = false,
+                Decision::NeedsController | Decision::Contradicted => {
                     disputed.get_or_insert(own.get_blocks()).end = own.get_blocks().end;
                 }
             }
@@ -274,10 +294,11 @@ impl Confirmer {
         }
         let state = &mut replica.repair.confirmation;
         state.added_blocks.gaps(&blocks).for_each(|gap| state.unchecked_blocks.remove(gap));
-        state.silent_voters.extend(comparison.pending.values().map(|voter| voter.replica));
-        // Without a voter, the rest of a pass could confirm little.
-        state.pass_block =
-            state.pass_block.and(state.silent_voters.is_empty().then_some(blocks.end));
+        self.silent_voters.extend(comparison.pending.values().map(|voter| voter.replica));
+        if is_pass {
+            // Without a voter, the rest of a pass could confirm little.
+            state.pass_block = comparison.pending.is_empty().then_some(blocks.end);
+        }
     }
 }
 
@@ -299,7 +320,7 @@ mod tests {
             (&original, [Independent, Independent], false, Confirmed),
             (&original, [Independent, Unknown], false, Undecided),
             (&original, [Confirmation, Unknown], true, Confirmed),
-            (&original, [Contradiction, Unknown], false, NeedsController),
+            (&original, [Contradiction, Unknown], false, Contradicted),
             (&original, [Independent, NoCopy], false, NeedsController),
             (&original, [Independent, SecondHand], true, Confirmed),
             (&original, [SecondHand, SecondHand], true, NeedsController),

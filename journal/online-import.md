@@ -59,3 +59,14 @@ But if the third host then returns without it, the entry may be torn, and the bl
 ## Evidence
 
 The commit "Archive sparse directories that lost power under load" has the generator of `tests/data/aged`. Three of its 200 directories are kept.
+All 200 passed `all_queries_see_each_version_before_during_and_after_the_import` once.
+
+Three nodes with default settings imported a volume of 768 MiB from 0.2.0. It was a test build on one machine with a load average of 55 to 100, two runs each.
+
+| | First read after the start | Copy of one replica | Its comparison | All three |
+|---|---|---|---|---|
+| Idle | 0.03 to 0.12 s | 2.9 to 3.5 s | 1.7 to 2.2 s | 15 to 18 s |
+| A guest with about 200 writes a second | 0.07 to 0.08 s | 16 to 38 s | 4 to 25 s | 114 to 122 s |
+
+Idle, that is 220 to 265 MiB/s, at the maximum resync rate. Beside the guest it stayed near the minimum, with chunks of 1 MiB (the first run) and with smaller ones (the second).
+The machine's own delays may explain that; it was not measured on a quiet one.

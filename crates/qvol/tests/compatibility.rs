@@ -145,3 +145,73 @@ fn check_fixture(archive_name: &str, table_count: usize) {
     cluster.control_nodes("start", &NODES);
     assert_volume_content(&cluster, "node3", &expected);
 }
+
+/// The tombstone that version 0.2.0 wrote for a volume on node1 to node3.
+const OLD_TOMBSTONE: &str = include_str!("fixtures/tombstone-0.2.0.json");
+
+/// Appends `count` records to the metadata of a checkpoint of version 0.2.0. At 131,072, that version
+/// no longer opened the disk.
+fn append_tombstones(checkpoint_path: &Path, count: usize) {
+    const LENGTH_FIELD: std::ops::Range<usize> = 12..16;
+    const PUT_TOMBSTONE: [u8; 2] = [0, 3];
+    let mut frame = fs::read(checkpoint_path).unwrap();
+    let length = u32::from_le_bytes(frame[LENGTH_FIELD].try_into().unwrap()) as usize;
+    let payloads = frame.split_off(length.next_multiple_of(4 * KIB));
+    frame.truncate(length);
+    let mut rng = fastrand::Rng::with_seed(1);
+    for volume in (0..count).map(|_| qvol_core::VolumeId(rng.u64(..))) {
+        let record = OLD_TOMBSTONE.replace("000aa35e9de930ab", &volume.to_string());
+        frame.extend(PUT_TOMBSTONE);
+        frame.extend(volume.0.to_le_bytes());
+        frame.extend([record.len() as u8 | 0x80, (record.len() >> 7) as u8]);
+        frame.extend(record.as_bytes());
+    }
+    let length = frame.len() as u32;
+    frame[LENGTH_FIELD].copy_from_slice(&length.to_le_bytes());
+    let checksum = qvol_core::compute_checksum(&frame[4..]);
+    frame[..4].copy_from_slice(&checksum.to_le_bytes());
+    frame.resize(frame.len().next_multiple_of(4 * KIB), 0);
+    frame.extend(payloads);
+    fs::write(checkpoint_path, frame).unwrap();
+}
+
+#[test]
+fn sparse_disk_with_132_000_tombstones_opens_and_shrinks() {
+    check_old_tombstones("cluster-format-6.tar.gz");
+}
+
+#[test]
+fn mapped_disk_with_132_000_tombstones_opens_and_shrinks() {
+    check_old_tombstones("cluster-format-7.tar.gz");
+}
+
+fn check_old_tombstones(archive_name: &str) {
+    const TOMBSTONE_COUNT: usize = 132_000;
+    let directory = extract_fixture(archive_name);
+    for name in ["checkpoint-0", "checkpoint-1"] {
+        append_tombstones(&directory.path().join("nodes/node1/data").join(name), TOMBSTONE_COUNT);
+    }
+    let cluster = TestCluster::start_in(directory, &["--nodes", "3", "--set", "wal_size=2MiB"]);
+    let has_metrics = |lines: &[&str]| {
+        let status = cluster.get_dev_status();
+        let url =
+            format!("http://{}/metrics", status["nodes"][0]["status_address"].as_str().unwrap());
+        let metrics = run_command(Command::new("curl").args(["-s", "--noproxy", "*", &url]));
+        lines.iter().all(|line| metrics.contains(line))
+    };
+    let settled = [
+        "qvol_disk_unavailable 0\n",
+        "qvol_tombstones{state=\"unsettled\"} 0.0\n",
+        "qvol_tombstones{state=\"settled\"} 2048.0\n",
+    ];
+    common::wait_until("node1 keeps only the newest tombstones", || has_metrics(&settled));
+
+    let node = cluster.get_node("node1");
+    let get_metadata = |name| fs::metadata(node.get_storage_path(name)).unwrap();
+    common::wait_until("the checkpoints have shrunk", || {
+        ["checkpoint-0", "checkpoint-1"].into_iter().all(|name| get_metadata(name).len() < 8 << 20)
+    });
+    cluster.control_nodes("kill", &["node1"]);
+    cluster.control_nodes("start", &["node1"]);
+    common::wait_until("node1 has the same tombstones after a restart", || has_metrics(&settled));
+}

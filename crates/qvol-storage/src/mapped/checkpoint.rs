@@ -13,7 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{ReplicaId, VolumeId, WalPosition};
+use qvol_core::{BLOCK_BYTES, ReplicaId, VolumeId, WalPosition};
 
 use super::{
     archive::ARCHIVE_ID,
@@ -117,6 +117,8 @@ struct Running {
     tail_addresses: Vec<Range<Address>>,
     space_pages: Vec<(u64, Bytes)>,
     frame: Vec<Bytes>,
+    /// What both copies are cut to once they are written, after a much larger checkpoint.
+    truncated_bytes: Option<u64>,
     pending_frees: PendingFrees,
     /// The work that was left when its progress was last taken.
     reported_count: usize,
@@ -127,6 +129,8 @@ pub struct Checkpointer {
     number: u64,
     /// The copy to write next. The other one is valid.
     next_copy: u8,
+    /// Of the longer copy's file. A start reads all of it.
+    file_bytes: u64,
     /// Set while the WAL is abandoned, to the content of the last checkpoint.
     abandoning: Option<(FrameBuilder, WalPoint)>,
     closed: VecDeque<ClosedGeneration>,
@@ -137,8 +141,8 @@ pub struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub fn resume(&mut self, number: u64, next_copy: u8) {
-        (self.number, self.next_copy) = (number, next_copy);
+    pub fn resume(&mut self, number: u64, next_copy: u8, file_bytes: u64) {
+        (self.number, self.next_copy, self.file_bytes) = (number, next_copy, file_bytes);
     }
 
     /// The WAL is about to be overwritten, so a restart from the next checkpoint must not replay it.
@@ -226,6 +230,7 @@ impl Checkpointer {
             tail_addresses: Vec::new(),
             space_pages: Vec::new(),
             frame: Vec::new(),
+            truncated_bytes: None,
             pending_frees: PendingFrees::default(),
         });
         deleted_replicas
@@ -304,6 +309,16 @@ impl Checkpointer {
         builder.encode(CHECKPOINT_VERSION, wal.get_salt(), &header, arena)
     }
 
+    fn plan_truncation(&mut self, frame: &[Bytes], store: &Store) -> Option<u64> {
+        let frame_bytes = frame.iter().map(|buffer| buffer.len() as u64).sum();
+        let needed_bytes =
+            (store.space.get_checkpoint_block_count() * BLOCK_BYTES).max(frame_bytes);
+        let is_oversized = self.file_bytes > 2 * needed_bytes;
+        self.file_bytes =
+            if is_oversized { needed_bytes } else { self.file_bytes.max(frame_bytes) };
+        is_oversized.then_some(needed_bytes)
+    }
+
     /// Returns the next stage.
     fn finish_stage(&mut self, running: &mut Running, store: &mut Store, wal: &Wal) -> Stage {
         match mem::replace(&mut running.stage, Stage::Releasing) {
@@ -332,6 +347,7 @@ impl Checkpointer {
             }
             Stage::WritingCopy { is_last: true } | Stage::Releasing => {
                 self.next_copy ^= 1;
+                running.truncated_bytes = self.plan_truncation(&running.frame, store);
                 store.space.finish_recording();
                 store.leaks.record_checkpoint(self.closed[0].generation);
                 mem::swap(&mut store.tail_addresses, &mut running.tail_addresses);
@@ -416,6 +432,11 @@ impl Running {
             Stage::WritingCopy { .. } => {
                 [build_write(FileId::Checkpoint(next_copy), 0, self.frame.clone(), true)].into()
             }
+            Stage::Releasing => (self.truncated_bytes.take().into_iter())
+                .flat_map(|length| {
+                    [0, 1].map(|it| Request::Truncate { file: FileId::Checkpoint(it), length })
+                })
+                .collect(),
             _ => VecDeque::new(),
         };
     }

@@ -57,7 +57,9 @@ impl<D: Disk> MappedEngine<D> {
         let mutations = build_damage_mutations(mem::take(&mut engine.store.defects));
         if let Some(checkpoint) = checkpoint {
             let next_copy = checkpoint.store(&mut engine.io.disk, &mutations)?;
-            engine.checkpointer.resume(checkpoint.get_header().number, next_copy);
+            let lengths = (0..2).filter_map(|copy| file_lengths.get(&FileId::Checkpoint(copy)));
+            let file_bytes = lengths.copied().fold(0, u64::max);
+            engine.checkpointer.resume(checkpoint.get_header().number, next_copy, file_bytes);
         }
         mutations.into_iter().for_each(|mutation| engine.store.state.apply(mutation, 0));
         engine.damage_events.extend(engine.store.state.report_damage());

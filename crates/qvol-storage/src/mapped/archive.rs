@@ -1,4 +1,4 @@
-//! Keeps old tombstones out of the checkpoint, which would otherwise hold thousands.
+//! Keeps the tombstones out of the checkpoint, which would otherwise hold thousands.
 //!
 //! They are divided into buckets by their ids. Each bucket is a range of blocks of a replica that
 //! only the engine knows, so it is stored, verified and freed like any other data.
@@ -33,10 +33,8 @@ const BUCKET_BITS: u32 = 10;
 const BUCKET_BLOCKS: u64 = MAX_BLOCK_COUNT >> BUCKET_BITS;
 /// Each half of a bucket's range starts with a copy of it.
 const COPY_BLOCKS: u64 = BUCKET_BLOCKS / 2;
-/// Up to this many changed tombstones stay in the checkpoint, which has two copies.
-const MAX_PENDING_COUNT: usize = 64;
-/// Bounds what one checkpoint encodes: about 1 MiB with 120,000 tombstones. Emptied buckets do not count.
-const MAX_STORED_BUCKET_COUNT: usize = 16;
+/// Bounds what one checkpoint encodes and writes. The remaining changes stay in the checkpoint.
+const MAX_STORED_BLOCK_COUNT: u64 = 512;
 
 type Records = BTreeMap<RecordKey, Bytes>;
 
@@ -107,12 +105,10 @@ impl Archive {
 
     /// Has `generation`, which is being closed, write some buckets. Returns their block count.
     pub fn store_buckets(&mut self, records: &Records, generation: Generation) -> u64 {
-        let (mut total_count, mut bucket_count) = (0, 0);
-        while bucket_count < MAX_STORED_BUCKET_COUNT {
+        let mut total_count = 0;
+        while total_count < MAX_STORED_BLOCK_COUNT {
             let mut ids = self.pending_ids.range(self.next_id..).chain(&self.pending_ids);
-            let Some(id) = ids.next().filter(|_| self.pending_ids.len() > MAX_PENDING_COUNT) else {
-                break;
-            };
+            let Some(id) = ids.next() else { break };
             let bucket = id.0 >> (u64::BITS - BUCKET_BITS);
             let ids = get_bucket_ids(bucket);
             self.next_id = VolumeId(ids.end().0.wrapping_add(1));
@@ -147,7 +143,6 @@ impl Archive {
                 .for_each(|change| self.replica.insert_change(&change, generation, 0));
             if !tombstones.is_empty() {
                 total_count += 2 * block_count;
-                bucket_count += 1;
             }
         }
         total_count

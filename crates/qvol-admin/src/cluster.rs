@@ -132,7 +132,7 @@ impl Cluster {
     }
 
     /// Asks `first_nodes`, and every node that appears in their configs of the volume `name`.
-    /// Also returns the nodes that were asked.
+    /// Their answers list no other name. Also returns the nodes that were asked.
     async fn survey_volume(
         &self,
         catalog: CatalogCopy,
@@ -145,7 +145,10 @@ impl Cluster {
         let mut named_nodes = first_nodes.to_vec();
         loop {
             for node in named_nodes.drain(..).filter(|node| asked_nodes.insert(*node)) {
-                pending.push(async move { (node, self.get_host_status(node).await) });
+                let call = Call::Host(node, HostCall::GetNamedStatus(name.into()));
+                pending.push(async move {
+                    (node, self.call(call, STATUS_TIMEOUT).await.ok().and_then(to_host_status))
+                });
             }
             match pending.next().await {
                 Some((node, Some(status))) => {

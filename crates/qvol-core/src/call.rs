@@ -40,10 +40,12 @@ pub enum HostCall {
     /// Returns [`Reply::Host`], whose configs have no `events` and no `epoch_history`. Those are
     /// most of the bytes, and a survey of all hosts needs neither.
     GetBriefStatus,
-    /// Continues one of those two after a [`Reply::HostPage`]. The calling gateway does that by itself.
+    /// Returns [`Reply::Host`], whose lists have only the volumes of this name.
+    GetNamedStatus(String),
+    /// Continues one of those three after a [`Reply::HostPage`]. The calling gateway does that by itself.
     GetStatusPage {
         first_volume: VolumeId,
-        is_brief: bool,
+        scope: StatusScope,
     },
     /// Returns [`Reply::Volumes`]: those controlled here that have recent requests, with brief configs.
     ListBusyVolumes,
@@ -88,6 +90,35 @@ pub enum HostCall {
     StartScrub(VolumeId),
     /// Writes and syncs a record on each disk. An idle disk's failure is otherwise unnoticed.
     SyncDisks,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StatusScope {
+    Full,
+    Brief,
+    Named(String),
+}
+
+impl StatusScope {
+    pub(crate) fn includes(&self, name: &str) -> bool {
+        !matches!(self, Self::Named(own) if own != name)
+    }
+}
+
+impl HostCall {
+    /// Returns the first volume and the scope of a call for a host's status.
+    pub(crate) fn get_status_page(&self) -> Option<(VolumeId, StatusScope)> {
+        let scope = match self {
+            Self::GetStatus => StatusScope::Full,
+            Self::GetBriefStatus => StatusScope::Brief,
+            Self::GetNamedStatus(name) => StatusScope::Named(name.clone()),
+            Self::GetStatusPage { first_volume, scope } => {
+                return Some((*first_volume, scope.clone()));
+            }
+            _ => return None,
+        };
+        Some((VolumeId::default(), scope))
+    }
 }
 
 /// Each returns [`Reply::Volume`], from a controller that has a quorum, once its config is committed.

@@ -36,7 +36,9 @@ pub use block::{
     BLOCK_BYTES, BLOCK_SIZE, BlockContent, BlockData, BlockRun, DISCARD_UNIT_BLOCKS,
     ENTRY_OVERHEAD_BYTES, Entry, Extent, MAX_ENTRY_BLOCKS, Operation,
 };
-pub use call::{Call, CallError, CallResult, Copies, HostCall, NodeClient, Reply, VolumeCall};
+pub use call::{
+    Call, CallError, CallResult, Copies, HostCall, NodeClient, Reply, StatusScope, VolumeCall,
+};
 pub use catalog::{
     CatalogCopy, HostInfo, NameQuery, StoredName, VolumeLocation, compute_name_hash,
 };

@@ -213,7 +213,20 @@ fn a_status_travels_in_pages() {
         };
         page_lengths.push((status.replicas.len(), status.deleted_volumes.len()));
         let Ok(Reply::HostPage { next_volume, .. }) = result else { break };
-        call = HostCall::GetStatusPage { first_volume: next_volume, is_brief: true };
+        call = HostCall::GetStatusPage { first_volume: next_volume, scope: StatusScope::Brief };
     }
     assert_eq!(page_lengths, [(256, 0), (44, 20)]);
+}
+
+#[test]
+fn a_named_status_lists_no_other_volume() {
+    let mut host = Host::new(&SLOTS);
+    for volume in (1..=3).map(VolumeId) {
+        host.create_volume(volume);
+    }
+    let Ok(Reply::Host(status)) = host.call_host(HostCall::GetNamedStatus("disk2".into())) else {
+        panic!("the call returned no status");
+    };
+    assert!(status.replicas.iter().map(|replica| replica.volume).eq([VolumeId(2)]));
+    assert!(status.volumes.iter().map(|volume| volume.config.volume).eq([VolumeId(2)]));
 }

@@ -179,6 +179,7 @@ impl Fleet {
                     call,
                     HostCall::GetStatus
                         | HostCall::GetBriefStatus
+                        | HostCall::GetNamedStatus(_)
                         | HostCall::GetListing(_)
                         | HostCall::FindReplicas(_)
                         | HostCall::ListCopies(_)
@@ -195,9 +196,10 @@ impl Fleet {
         match call {
             Call::Host(node, _) if self.silent_hosts.contains(node) => None,
             _ if self.silent_hosts.contains(&get_node_id(0)) => None,
-            Call::Host(node, HostCall::GetStatus | HostCall::GetBriefStatus) => {
-                Some(Reply::Host(self.hosts[node].clone().into()))
-            }
+            Call::Host(
+                node,
+                HostCall::GetStatus | HostCall::GetBriefStatus | HostCall::GetNamedStatus(_),
+            ) => Some(Reply::Host(self.hosts[node].clone().into())),
             Call::Host(node, HostCall::SyncDisks)
                 if self.hosts_with_failed_disks.contains(node) =>
             {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use super::{Gateway, host_status::join_pages, lookup::Waiter, shard_calls::Caller};
 use crate::{
     Call, CallError, CallResult, Copies, Endpoint, Epoch, Event, HostCall, HostStatus, Message,
-    ReplicaStatus, Reply, StoredName, VolumeId, compute_name_hash, timing::RETRANSMIT_INTERVAL,
+    ReplicaStatus, Reply, StatusScope, StoredName, VolumeId, compute_name_hash,
+    timing::RETRANSMIT_INTERVAL,
 };
 
 const MAX_CALL_COUNT: usize = 1 << 15;
@@ -74,11 +75,8 @@ impl Gateway {
         let partial_status = outgoing.partial_status.take();
         let result = match (result, &mut outgoing.call) {
             (Ok(Reply::HostPage { status, next_volume }), Call::Host(_, call)) => {
-                let is_brief = matches!(
-                    call,
-                    HostCall::GetBriefStatus | HostCall::GetStatusPage { is_brief: true, .. }
-                );
-                *call = HostCall::GetStatusPage { first_volume: next_volume, is_brief };
+                let scope = call.get_status_page().map_or(StatusScope::Full, |(_, scope)| scope);
+                *call = HostCall::GetStatusPage { first_volume: next_volume, scope };
                 let partial_status = Some(join_pages(partial_status, status));
                 // A duplicate of this page must not answer the request for the next.
                 let token = self.context.allocate_token();
@@ -149,11 +147,12 @@ impl Gateway {
 
     pub(super) fn answer_host_call(&mut self, from: Endpoint, token: u64, call: HostCall) {
         let reply = match &call {
-            HostCall::GetStatus => self.build_status_page(VolumeId::default(), false),
-            HostCall::GetBriefStatus => self.build_status_page(VolumeId::default(), true),
-            HostCall::GetStatusPage { first_volume, is_brief } => {
-                self.build_status_page(*first_volume, *is_brief)
-            }
+            HostCall::GetStatus
+            | HostCall::GetBriefStatus
+            | HostCall::GetNamedStatus(_)
+            | HostCall::GetStatusPage { .. } => call
+                .get_status_page()
+                .and_then(|(first, scope)| self.build_status_page(first, &scope)),
             HostCall::ListBusyVolumes => Some(Reply::Volumes(self.list_busy_volumes())),
             HostCall::FindReplicas(name_hashes) => self.find_replicas(name_hashes),
             HostCall::ListUnrecordedDeletions { first_volume } => {

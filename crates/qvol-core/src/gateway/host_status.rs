@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use super::Gateway;
-use crate::{DiskSpace, HostStatus, Reply, ShardState, VolumeConfig, VolumeId, VolumeStatus};
+use crate::{
+    DiskSpace, HostStatus, Reply, ShardState, StatusScope, VolumeConfig, VolumeId, VolumeStatus,
+};
 
 /// Of each list that holds configs. With the largest, a page stays far below [`crate::MAX_MESSAGE_BYTES`].
 const MAX_PAGE_CONFIG_COUNT: usize = 256;
@@ -23,9 +25,9 @@ impl Gateway {
     pub(super) fn build_status_page(
         &self,
         first_volume: VolumeId,
-        is_brief: bool,
+        scope: &StatusScope,
     ) -> Option<Reply> {
-        let mut status = self.build_status(first_volume)?;
+        let mut status = self.build_status(first_volume, scope)?;
         let HostStatus { volumes, replicas, attachments, deleted_volumes, .. } = &mut *status;
         replicas.sort_by_key(|replica| replica.volume);
         attachments.sort_by_key(|attachment| attachment.volume);
@@ -41,7 +43,7 @@ impl Gateway {
         replicas.retain(|replica| is_in_page(replica.volume));
         attachments.retain(|attachment| is_in_page(attachment.volume));
         deleted_volumes.retain(|volume| is_in_page(*volume));
-        if is_brief {
+        if *scope == StatusScope::Brief {
             let replica_configs = replicas.iter_mut().filter_map(|replica| replica.config.as_mut());
             replica_configs
                 .chain(volumes.iter_mut().map(|it| &mut it.config))
@@ -54,7 +56,7 @@ impl Gateway {
     }
 
     /// Its lists start at `first_volume`, and each has the first entry past a page, if there is one.
-    fn build_status(&self, first_volume: VolumeId) -> Option<Box<HostStatus>> {
+    fn build_status(&self, first_volume: VolumeId, scope: &StatusScope) -> Option<Box<HostStatus>> {
         let context = &self.context;
         let disks = || self.shards.list_disks().map(|(_, disk)| disk);
         let first_disk = disks().next();
@@ -73,16 +75,24 @@ impl Gateway {
             marker: first_disk.map(|disk| disk.marker).unwrap_or_default(),
             is_pinned: first_disk.is_some() && disks().all(|disk| disk.is_pinned),
             volumes: (self.controllers.range(first_volume..))
+                .filter(|(_, controller)| scope.includes(&controller.get_config().name))
                 .filter_map(|(_, controller)| controller.build_status(context))
                 .take(MAX_PAGE_CONFIG_COUNT + 1)
                 .collect(),
             replicas: (self.shards.list_statuses(context))
                 .filter(|replica| replica.volume >= first_volume)
+                .filter(|replica| scope.includes(replica.config.as_ref().map_or("", |it| &it.name)))
                 .collect(),
             attachments: (self.frontend.list_statuses(context).into_iter())
-                .filter(|attachment| attachment.volume >= first_volume)
+                .filter(|attachment| {
+                    attachment.volume >= first_volume && scope.includes(&attachment.name)
+                })
                 .collect(),
-            deleted_volumes: self.shards.list_deleted_volumes(first_volume, MAX_PAGE_ID_COUNT + 1),
+            deleted_volumes: self.shards.list_deleted_volumes(
+                first_volume,
+                scope,
+                MAX_PAGE_ID_COUNT + 1,
+            ),
             tombstone_counts: self.shards.count_tombstones(),
             resync_limits: first_disk.map_or(context.settings.resync, |disk| disk.resync_limits),
             is_replacement_suspended: context.is_replacement_suspended(),

@@ -8,7 +8,7 @@ use std::{
 
 use crate::{
     DiskHeartbeat, Epoch, Incarnation, Location, MarkerState, NodeId, ReplicaId, ReplicaStatus,
-    ShardState, ShardUpdate, Slot, TombstoneCounts, VolumeConfig, VolumeId,
+    ShardState, ShardUpdate, Slot, StatusScope, TombstoneCounts, VolumeConfig, VolumeId,
     context::Context,
     protocol::updates::{DiskSummary, ReplicaSummary, TombstoneSummary},
 };
@@ -319,10 +319,22 @@ impl LocalShards {
     }
 
     /// Returns the first `max_count` volumes from `first_volume` on that have the tombstone of a deletion.
-    pub fn list_deleted_volumes(&self, first_volume: VolumeId, max_count: usize) -> Vec<VolumeId> {
+    pub fn list_deleted_volumes(
+        &self,
+        first_volume: VolumeId,
+        scope: &StatusScope,
+        max_count: usize,
+    ) -> Vec<VolumeId> {
         let volumes = self.list_views().flat_map(|(_, view)| {
             let tombstones = view.tombstones.range(first_volume..);
-            tombstones.filter(|(_, config)| config.is_deleted).map(|(id, _)| *id).take(max_count)
+            // One that came from the store has no name.
+            let is_selected = |it: &VolumeConfig| {
+                it.is_deleted && (it.name.is_empty() || scope.includes(&it.name))
+            };
+            tombstones
+                .filter(move |(_, config)| is_selected(config))
+                .map(|(id, _)| *id)
+                .take(max_count)
         });
         let mut volumes = Vec::from_iter(volumes);
         volumes.sort_unstable();

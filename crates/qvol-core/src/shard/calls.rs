@@ -81,6 +81,7 @@ fn run_call(
     match call {
         HostCall::GetStatus
         | HostCall::GetBriefStatus
+        | HostCall::GetNamedStatus(_)
         | HostCall::GetStatusPage { .. }
         | HostCall::ListBusyVolumes
         | HostCall::FindReplicas(_)

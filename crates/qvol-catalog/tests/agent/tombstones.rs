@@ -190,3 +190,18 @@ fn busy_node_reuses_a_name_whose_deletion_it_never_saw() {
     assert!(!has_stored_tombstone(&cluster, volume));
     cluster.create_volume(node, "disk", &[]).unwrap();
 }
+
+#[test]
+fn old_survey_of_the_reconciler_keeps_no_tombstone() {
+    let mut cluster = start_cluster(3);
+    let volume = cluster.create_volume(0, "disk", &[]).unwrap().volume;
+    let leader = cluster.get_leader();
+    // A new reconciler surveys the hosts once.
+    cluster.kill_host(leader);
+    cluster.start_host(leader);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.delete_volume((leader + 1) % 3, "disk", false).unwrap();
+    write_tombstones(&mut cluster, MAX_STORED_TOMBSTONE_COUNT);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(!has_stored_tombstone(&cluster, volume));
+}

@@ -39,7 +39,8 @@ def forget_volume(cluster, store):
             len(keys) == MAX_STORE_TOMBSTONE_COUNT
             and f"deleted/{volume_id}" not in keys
             and all(
-                cluster.get_metrics(name)[f'qvol_tombstones{{state="{state}"}}'] == count
+                cluster.get_metrics(name)[f'qvol_tombstones{{state="{state}"}}']
+                == count
                 for name in cluster.nodes
                 for state, count in expected.items()
             )

@@ -5,14 +5,16 @@ use std::time::Duration;
 use qvol_core::VolumeId;
 
 use crate::{
-    Entry, MAX_OPERATION_COUNT, StoreError, Transaction,
-    agent::{context::Context, sync::PAGE_SIZE},
+    Entry, MAX_OPERATION_COUNT, Transaction,
+    agent::{context::Context, io::Failure, sync::PAGE_SIZE},
     records::{DELETED_PREFIX, get_tombstone_key, is_deletion},
 };
 
 /// The store keeps this many of the newest, and each of a volume that a host's last report has.
 pub const MAX_STORED_TOMBSTONE_COUNT: usize = 4096;
 const PRUNING_INTERVAL: Duration = Duration::from_secs(20);
+/// The volumes of an older survey would keep their tombstones for ever.
+const MAX_SURVEY_AGE: Duration = Duration::from_secs(30);
 /// Bounds how long one pass of the reconciler prunes.
 const MAX_PRUNED_COUNT: usize = 16 << 10;
 
@@ -24,7 +26,7 @@ pub struct Pruner {
 impl Pruner {
     /// The survey must have merged the status records. A volume that one of them has would otherwise
     /// be listed again, and its absent host would keep the replica.
-    pub async fn prune_if_due(&mut self, context: &Context) -> Result<(), StoreError> {
+    pub async fn prune_if_due(&mut self, context: &Context) -> Result<(), Failure> {
         if context.io.get_time() < self.next_time {
             return Ok(());
         }
@@ -38,6 +40,10 @@ impl Pruner {
             }
         };
         context.io.list_entries(DELETED_PREFIX, PAGE_SIZE, visit).await?;
+        if tombstones.len() <= MAX_STORED_TOMBSTONE_COUNT {
+            return Ok(());
+        }
+        context.surveyor.survey_hosts(MAX_SURVEY_AGE).await?;
         let reported = context.surveyor.state.borrow().volumes.list_reported();
         tombstones.retain(|(_, volume)| !reported.contains(volume));
         tombstones.sort_unstable();

@@ -29,7 +29,8 @@ pub(super) fn build_exists_error(name: &str) -> IntentError {
 pub(super) fn build_reserved_error(name: &str, volume: VolumeId) -> IntentError {
     IntentError::AlreadyExists(format!(
         "the name {name} is reserved for volume {volume}, which was deleted without a majority and \
-         exists again if its hosts return: choose another name"
+         exists again if its hosts return: choose another name. Once they answer without a replica, \
+         `qvol volume delete {name}` frees it"
     ))
 }
 

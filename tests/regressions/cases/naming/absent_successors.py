@@ -4,6 +4,7 @@ import re
 import shutil
 
 from harness.deployment import Deployment
+from harness.disks import remove_runtime_markers
 from harness.processes import run_command
 from harness.verdicts import check_promise, register_case, wait_until
 
@@ -36,6 +37,8 @@ def cold_restore_of_all_hosts():
     cluster.retry_cli("volume delete disk")
     new_id = cluster.create_volume()
     cluster.stop_nodes(*cluster.nodes)
+    for node in cluster.nodes.values():
+        remove_runtime_markers(node.state_directory)
     for directory in directories:
         shutil.rmtree(directory)
         directory.with_suffix(".backup").rename(directory)

@@ -41,9 +41,7 @@ impl DeleteArgs {
                 join_names(&plan.lost_nodes)
             );
         }
-        text += &format!(
-            "\nThe name stays reserved. `qvol volume delete {name}` frees it once its hosts answer."
-        );
+        text += "\nThe name stays reserved.";
         report["lost_nodes"] = plan.lost_nodes.into();
         output.print_report(&report, |_| text)
     }

@@ -6,7 +6,7 @@ import shutil
 from harness.deployment import Deployment
 from harness.disks import remove_runtime_markers
 from harness.processes import run_command
-from harness.verdicts import check_promise, register_case, wait_until
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 
 def check_name_conflict(cluster, new_id):
@@ -29,6 +29,9 @@ def cold_restore_of_all_hosts():
     cluster = Deployment(3, {"wal_size": "4MiB"})
     cluster.create_volume()
     cluster.write_block("node3", "old")
+    require_condition(
+        lambda: cluster.show_volume()["writer"] is None, 10, "the writer's release"
+    )
     cluster.stop_nodes(*cluster.nodes)
     directories = [cluster.directory / name for name in cluster.nodes]
     for directory in directories:

@@ -27,6 +27,7 @@ fn fixed_seeds_pass() {
     assert!(get_mean(|summary| summary.voter_change_count) > 0.5);
     assert!(get_mean(|summary| summary.doubt_count) > 1.0);
     assert!(get_mean(|summary| summary.command_count) > 0.3);
+    assert!(get_mean(|summary| summary.migration_count) > 0.5);
     assert!(get_mean(|summary| summary.recovery_count) > 0.05);
     assert!(get_mean(|summary| summary.writable_after.is_some().into()) > 0.6);
 }

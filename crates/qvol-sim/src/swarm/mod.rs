@@ -15,7 +15,10 @@ mod paths;
 mod plan;
 mod recovery;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use qvol_core::{Call, ConnectionId, Member, VolumeConfig};
 
@@ -55,6 +58,8 @@ pub struct Summary {
     /// The handovers, deletes and recovers that were reported as done.
     pub command_count: u64,
     pub recovery_count: u64,
+    /// The migrations whose destination has written.
+    pub migration_count: u64,
     /// From the return of a majority to the first write. `None` without a majority.
     pub writable_after: Option<Duration>,
 }
@@ -262,7 +267,12 @@ impl Run {
             voters.dedup();
             self.summary.voter_change_count += voters.len() as u64 - 1;
         }
-        let commands = self.world.history.commands.list_all();
+        let history = &self.world.history;
+        let writes = history.requests.iter().filter(|it| it.outcome == Some(Outcome::Written));
+        let destinations =
+            writes.map(|it| it.client).filter(|it| history.get_client(*it).source.is_some());
+        self.summary.migration_count = BTreeSet::from_iter(destinations).len() as u64;
+        let commands = history.commands.list_all();
         Summary {
             command_count: commands.filter(|command| command.is_done).count() as u64,
             digest: self.world.get_digest(),

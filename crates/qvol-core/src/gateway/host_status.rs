@@ -7,8 +7,11 @@ use crate::{
     DiskSpace, HostStatus, Reply, ShardState, StatusScope, VolumeConfig, VolumeId, VolumeStatus,
 };
 
-/// Of each list that holds configs. With the largest, a page stays far below [`crate::MAX_MESSAGE_BYTES`].
+/// Of each list that holds configs.
 const MAX_PAGE_CONFIG_COUNT: usize = 256;
+/// Of the client records in such a list, each under 1 KiB. They are most of a large config, so a page
+/// stays below [`crate::MAX_MESSAGE_BYTES`].
+const MAX_PAGE_RECORD_COUNT: usize = 8 << 10;
 const MAX_PAGE_ID_COUNT: usize = 16 << 10;
 
 impl Gateway {
@@ -34,6 +37,8 @@ impl Gateway {
         let limits = [
             volumes.get(MAX_PAGE_CONFIG_COUNT).map(|status| status.config.volume),
             replicas.get(MAX_PAGE_CONFIG_COUNT).map(|replica| replica.volume),
+            find_record_limit(volumes.iter().map(|status| &status.config)),
+            find_record_limit(replicas.iter().filter_map(|replica| replica.config.as_ref())),
             attachments.get(MAX_PAGE_CONFIG_COUNT).map(|attachment| attachment.volume),
             deleted_volumes.get(MAX_PAGE_ID_COUNT).copied(),
         ];
@@ -111,6 +116,17 @@ impl Gateway {
     }
 }
 
+/// Returns the first volume whose client records exceed [`MAX_PAGE_RECORD_COUNT`], with all before it.
+fn find_record_limit<'a>(
+    mut configs: impl Iterator<Item = &'a Arc<VolumeConfig>>,
+) -> Option<VolumeId> {
+    let mut record_count = 0;
+    configs.find_map(|config| {
+        record_count += config.writer.fences.len() + config.writer.list_unfenced_records().count();
+        (record_count > MAX_PAGE_RECORD_COUNT).then_some(config.volume)
+    })
+}
+
 /// Appends `page` to the `earlier` ones. A disk that did not run during one of them counts as not running.
 pub(super) fn join_pages(
     earlier: Option<Box<HostStatus>>,
@@ -129,4 +145,24 @@ fn remove_history(config: &mut Arc<VolumeConfig>) {
     let config = Arc::make_mut(config);
     (config.events, config.epoch_history, config.epoch_archives) = Default::default();
     config.rollbacks = Default::default();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClientRecord, MAX_FENCE_COUNT};
+
+    #[test]
+    fn page_ends_before_the_config_that_exceeds_the_record_limit() {
+        let (session, machine, connection) = Default::default();
+        let client = "vm@192.0.2.1".parse().unwrap();
+        let record = ClientRecord { client, session, machine, connection };
+        let configs = Vec::from_iter((0..17).map(|index| {
+            let mut config = VolumeConfig { volume: VolumeId(index), ..VolumeConfig::default() };
+            config.writer.fences = vec![record.clone(); MAX_FENCE_COUNT];
+            Arc::new(config)
+        }));
+        assert_eq!(find_record_limit(configs[..16].iter()), None);
+        assert_eq!(find_record_limit(configs.iter()), Some(VolumeId(16)));
+    }
 }

@@ -106,6 +106,38 @@ fn malformed_named_frame_is_an_error() {
     assert!(Frame::decode(&[&payload[..], &[0]].concat()).is_err());
 }
 
+/// The gateway bounds these messages by counts, which assume these sizes.
+#[test]
+fn largest_catalog_and_client_record_fit_their_bounds() {
+    let location = VolumeLocation { volume: VolumeId(u64::MAX), nodes: vec![NodeId(u64::MAX); 7] };
+    let volumes = (0..100_000).map(|index| (format!("{index:MAX_NAME_LENGTH$}"), location.clone()));
+    let volumes = std::sync::Arc::new(volumes.collect());
+    let catalog = Message::Catalog(CatalogCopy { volumes, ..CatalogCopy::default() });
+    let catalog_bytes = encode_frame(&wrap_message(catalog)).len();
+    assert!(catalog_bytes < MAX_MESSAGE_BYTES * 3 / 4, "{catalog_bytes}");
+
+    let (text, number) = ("a".repeat(128), u64::MAX);
+    let (node, incarnation) = (NodeId(number), Incarnation(number));
+    let process = ProcessId {
+        boot_id: text.clone(),
+        pidfs_inode: Some(number),
+        pid: Some(NamespacedPid { namespace: number, number: u32::MAX }),
+        start_time: Some(number),
+    };
+    let name = ClientName::Guest(GuestName { id: text, suffix: number });
+    let record = ClientRecord {
+        client: ClientId { name, peer: Peer::Process(process) },
+        session: SessionId { frontend: node, incarnation, counter: number },
+        machine: MachineId(number),
+        connection: ConnectionNumber {
+            epoch: Epoch { number, node, incarnation },
+            counter: number,
+        },
+    };
+    let record_bytes = encode_named(&record).unwrap().len();
+    assert!(record_bytes < 1 << 10, "{record_bytes}");
+}
+
 /// Postcard turns small random bytes into values of nearly every message type.
 #[test]
 fn random_messages_round_trip() {

@@ -40,3 +40,6 @@ A fenced QEMU that has lost its connection did not exit within 30 s of SIGTERM: 
 ## XML
 
 A parser that writes the document again changes quotes, entities and the declaration. `roxmltree` gives each attribute's byte range, so only the export names are replaced.
+
+libvirt makes a CD-ROM read-only without a `<readonly/>` element, and XML that people write often has none. `handover --domain` took such a disk for writable, which revoked every
+other guest of a shared image.

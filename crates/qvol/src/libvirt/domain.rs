@@ -10,7 +10,7 @@ use roxmltree::{Document, Node};
 #[derive(Clone, Debug, PartialEq)]
 pub struct DomainDisk {
     pub export: GuestExport,
-    /// The disk is read-only, or the source is one of its backing stores.
+    /// The disk is read-only, as every CD-ROM is, or the source is one of its backing stores.
     pub is_read_only: bool,
     pub is_tcp: bool,
     pub has_reconnect: bool,
@@ -35,6 +35,7 @@ fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, Range<usize>)> 
     let disk = DomainDisk {
         export: name.value().parse().ok()?,
         is_read_only: find_child(disk, "readonly").is_some()
+            || disk.attribute("device") == Some("cdrom")
             || source.ancestors().any(|ancestor| ancestor.has_tag_name("backingStore")),
         is_tcp: transport != Some("unix"),
         has_reconnect: find_child(source, "reconnect")
@@ -96,6 +97,8 @@ mod tests {
     <disk><source protocol='nbd' name='tool@vm'/></disk>
     <disk><source protocol='rbd' name='a:0000000000000001@vm'/></disk>
     <disk><source protocol='nbd' name='b:0000000000000002@vm'/><readonly/></disk>
+    <disk device='cdrom'><source protocol='nbd' name='d:0000000000000004@vm'/></disk>
+    <disk><serial><![CDATA[<source protocol='nbd' name='a:0000000000000001@vm'/>]]></serial></disk>
     <disk><source file='/overlay'/><backingStore>
       <source protocol='nbd' name='SECOND'><host name='host1'/></source>
     </backingStore></disk>
@@ -116,12 +119,12 @@ mod tests {
             disks.iter().map(|it| (&*it.export.volume_name, it.is_read_only, it.is_tcp));
         assert_eq!(
             Vec::from_iter(summaries),
-            [("a", false, false), ("b", true, true), ("c", true, true)]
+            [("a", false, false), ("b", true, true), ("d", true, true), ("c", true, true)]
         );
 
         let (first, second) = ("a:0000000000000001@vm+1", "c:0000000000000003@vm+10");
         domain.rename_export(&disks[0].export, &first.parse().unwrap());
-        domain.rename_export(&disks[2].export, &second.parse().unwrap());
+        domain.rename_export(&disks[3].export, &second.parse().unwrap());
         assert_eq!(domain.format_xml(), build_xml(first, second));
     }
 

@@ -11,6 +11,7 @@ from harness.guests import (
     get_export,
     migrate_guest,
     run_migration,
+    start_cluster,
     start_guest,
 )
 from harness.qemu import Qemu
@@ -91,3 +92,32 @@ def migration_is_retried(variant):
     guest = migrate_guest(cluster, source, DESTINATION, transport)
     check_io(guest, "aio_read -P 2 0 4k", "aio_write -P 3 0 4k")
     check_refusal(cluster, "node1", transport, get_export(arguments))
+
+
+@register_case()
+def controller_crashes_as_source_exits():
+    """Both QEMUs use `qvol attach`, so they stay connected through the takeover. This is a race."""
+    cluster = start_cluster()
+    paths = [cluster.start_frontend(name)[0] for name in ("first", "second")]
+
+    def start_qemu(command, path, options):
+        report = cluster.read_json(f"volume {command} --socket {path}")
+        return Qemu(report["qemu_arguments"], options)
+
+    guest = start_qemu("uri disk", paths[1], ())
+    check_io(guest, "aio_write -P 1 0 4k")
+    for pattern, path in enumerate(paths * 4, 1):
+        source, export = guest, get_export(guest.disk_arguments)
+        guest = start_qemu(f"migrate disk --from {export}", path, INCOMING)
+        run_migration(source, guest)
+        controller = cluster.show_volume()["controller"]
+        cluster.kill_nodes(controller)
+        source.quit_process()
+        cluster.start_nodes(controller)
+        cluster.wait_until_healthy()
+        check_refusal(cluster, "node1", "unix", export)
+        outcome = cluster.try_write_block("node2")
+        check_promise(outcome == "EPERM", f"a tool's write gave {outcome}")
+        check_io(
+            guest, f"aio_read -P {pattern} 0 4k", f"aio_write -P {pattern + 1} 0 4k"
+        )

@@ -35,6 +35,15 @@ reported. From version 5 on, the acceptor answers a mismatch with its own hello.
 
 A mismatch could be remembered until the peer's next good hello, with no timer. Then an old host that is switched off for good would block `recover` until every node had restarted.
 
+The first rule covered only a volume whose known config had a silent majority. That missed two cases, and in both status advised a deletion that then succeeded. A volume with no
+replica on an upgraded host has no known config, which is true of most volumes early in an upgrade. And a majority of hosts can answer although one has an empty disk; the deletion then removed
+the only upgraded copy. The rule now asks only whether any of the volume's hosts is silent.
+
+## Sizes
+
+Field names make a client record in a config up to 610 bytes. A status page of 512 configs with 512 fences each would have exceeded 32 MiB, and closed the control
+connection at each survey. A page now also ends at 8,192 records in a list. The largest catalog, of 100,000 volumes with seven members each, takes 21.6 MB.
+
 ## Not yet frozen
 
 The batched messages, and the fields of snapshots, disks and tenants, come first. Golden bytes and feature levels come with the freeze.

@@ -52,6 +52,7 @@ pub fn build_status(
         }));
         let mut volume_problems = diagnose_volume(volume);
         names::add_deletion_advice(&mut volume_problems, surveyed, &recovered_names);
+        mixed_versions::advise_upgrade(survey, surveyed, &mut volume_problems);
         problems.extend(volume_problems);
     }
     problems.extend(survey.answers.values().flat_map(diagnose_node));

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use qvol_core::{IncompatiblePeer, VolumeConfig};
+use qvol_core::{IncompatiblePeer, VolumeLocation};
 
-use crate::{Problem, ProblemKind, survey::Survey};
+use crate::{Problem, ProblemKind, survey::Survey, surveyed_volume::SurveyedVolume};
 
 pub(crate) const UPGRADE_ACTION: &str =
     "run one release on all nodes and frontends, as the changelog's upgrade steps say";
@@ -19,11 +19,19 @@ impl Survey {
         peer.is_host && self.answers.values().all(|status| status.host.name != peer.name)
     }
 
-    /// Whether a quorum of `config` is silent, in a cluster in which silence may mean another release.
+    /// Whether a host of `location` is silent, in a cluster in which silence may mean another release.
     /// That holds for every silent host, because one of an earlier release is known only if it dials.
-    pub(crate) fn may_have_incompatible_quorum(&self, config: &VolumeConfig) -> bool {
-        !config.has_quorum(|member| self.answers.contains_key(&member.node))
+    pub(crate) fn may_have_incompatible_host(&self, location: &VolumeLocation) -> bool {
+        location.nodes.iter().any(|node| !self.answers.contains_key(node))
             && self.list_incompatible_peers().any(|peer| self.is_silent_host(peer))
+    }
+}
+
+/// Replaces the advice for `volume` if its state is unknown because of another release.
+pub(crate) fn advise_upgrade(survey: &Survey, volume: &SurveyedVolume, problems: &mut [Problem]) {
+    let outage = problems.iter_mut().find(|it| it.kind == ProblemKind::VolumeUnknown);
+    if let Some(problem) = outage.filter(|_| survey.may_have_incompatible_host(&volume.location)) {
+        problem.action = UPGRADE_ACTION.into();
     }
 }
 

@@ -476,15 +476,14 @@ fn may_have_other_writes(other: &ReplicaStatus, survivor: &ReplicaStatus) -> boo
 }
 
 fn check_no_majority(survey: &Survey, volume: &SurveyedVolume) -> Result<(), String> {
-    let Some(config) = &volume.config else { return Ok(()) };
-    let copies = survey.list_copies(config.volume);
+    let copies = survey.list_copies(volume.location.volume);
     if ReplicaStatus::has_majority(copies.iter().map(|(_, copy)| *copy)) {
         Err("a majority of its replicas answers, so it heals without losing data; replace a \
              replica with `qvol volume move`"
             .into())
-    } else if survey.may_have_incompatible_quorum(config) {
+    } else if survey.may_have_incompatible_host(&volume.location) {
         Err(format!("its other hosts may serve it; {}", crate::mixed_versions::UPGRADE_ACTION))
-    } else if volume.report.state != VolumeState::Unavailable {
+    } else if volume.config.is_some() && volume.report.state != VolumeState::Unavailable {
         Err("its replicas still hear from a controller, so its other hosts may only be cut off \
              from this node; check `qvol status` and retry"
             .into())

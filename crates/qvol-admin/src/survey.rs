@@ -169,10 +169,16 @@ impl Survey {
             .get_members()
             .map(|member| self.describe_replica(config, member, controller, evidence))
             .collect();
-        let (state, state_age) = match controller {
-            _ if self.may_have_incompatible_quorum(config) => (VolumeState::Unknown, None),
+        let location = VolumeLocation::from(&**config);
+        let observed_state = match controller {
             Some(status) => self.qualify_state(status, &replicas),
             None => infer_state(config, &evidence.replicas),
+        };
+        let (state, state_age) = match observed_state {
+            (VolumeState::Unavailable, _) if self.may_have_incompatible_host(&location) => {
+                (VolumeState::Unknown, None)
+            }
+            other => other,
         };
         let connected_clients = controller.iter().flat_map(|status| &status.connected_clients);
         let frontends = controller.iter().flat_map(|status| &status.frontends);
@@ -208,7 +214,7 @@ impl Survey {
             usage: controller.and_then(|status| status.usage.as_deref()).map(UsageReport::from),
             events: Vec::new(),
         };
-        Some(SurveyedVolume { location: (&**config).into(), config: Some(config.clone()), report })
+        Some(SurveyedVolume { location, config: Some(config.clone()), report })
     }
 
     /// Lowers the state that a controller reports if members' hosts do not confirm it.

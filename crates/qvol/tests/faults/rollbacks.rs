@@ -126,7 +126,8 @@ fn restore_marker(cluster: &TestCluster, content: &[u8]) {
 
 #[test]
 fn write_survives_damage_to_its_data_in_the_last_wal_batch() {
-    run_damaged_last_batch(|wal| wal.len());
+    // The first match can be a byte before the data that happens to equal `NEW_VALUE`.
+    run_damaged_last_batch(|wal| wal.len() + 32);
 }
 
 #[test]

@@ -89,6 +89,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--set", action="append", default=[], metavar="KEY=VALUE", help="a node setting"
     )
+    parser.add_argument(
+        "--require-all",
+        action="store_true",
+        help="fail if this machine cannot run a scenario",
+    )
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if arguments.jobs is None:
@@ -98,6 +103,15 @@ def parse_arguments() -> argparse.Namespace:
             1 if is_single else min(max(job_count, 1), MAX_DEFAULT_JOB_COUNT)
         )
     return arguments
+
+
+def report_omission(
+    arguments: argparse.Namespace, fault: str, requirements: str
+) -> None:
+    message = f"no {fault} in this run: it needs {requirements}"
+    if arguments.require_all:
+        sys.exit(message)
+    print(message)
 
 
 def list_scenarios(arguments: argparse.Namespace) -> list[Scenario]:
@@ -110,7 +124,7 @@ def list_scenarios(arguments: argparse.Namespace) -> list[Scenario]:
         if arguments.in_namespace and can_mount_loop_disk():
             scenarios += LOOP_DISK_SCENARIOS
         else:
-            print("no hung disk in this run: it needs root and loop devices")
+            report_omission(arguments, "hung disk", "root and loop devices")
     scenarios = [s for s in scenarios if arguments.scenario in (None, s.__name__)]
     if not scenarios:
         sys.exit(f"scenario {arguments.scenario} does not exist or cannot run here")
@@ -205,9 +219,7 @@ def main() -> None:
                 "unshare",
                 [*UNSHARE_COMMAND, sys.executable, *sys.argv, "--in-namespace"],
             )
-        print(
-            "no partitions in this run: they need root, network namespaces and nftables"
-        )
+        report_omission(arguments, "partition", "root, network namespaces and nftables")
     directory = Path(tempfile.mkdtemp(prefix="qvol-audit-"))
     print(f"seed {arguments.seed}; the record and logs are in {directory}", flush=True)
     network = Network(GROUP_IDS.values()) if arguments.in_namespace else None

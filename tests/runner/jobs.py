@@ -40,6 +40,7 @@ class Job:
     core_count: int = 1
     timeout: int = 900
     is_expected_failure: bool = False
+    keeps_files_on_failure: bool = False
 
 
 def read_output(command: list[str]) -> str:
@@ -65,9 +66,13 @@ def list_rust_jobs() -> Iterator[Job]:
         for test in sorted(tests):
             name = f"{directory.name}/{binary}/{test}"
             kind = Kind.EXCLUSIVE if LATENCY_TESTS.match(name) else Kind.SHARED
+            timeout = Job.timeout
             if DETERMINISTIC_TESTS.match(name):
-                kind = Kind.DETERMINISTIC
-            yield Job(name, kind, [executable, "--exact", test], directory)
+                # At idle priority, it waits for the other jobs.
+                kind, timeout = Kind.DETERMINISTIC, 8 * Job.timeout
+            yield Job(
+                name, kind, [executable, "--exact", test], directory, timeout=timeout
+            )
     yield Job("doctests", Kind.DETERMINISTIC, [*CARGO_TEST, "--doc"], ROOT)
 
 
@@ -88,13 +93,14 @@ def list_tool_jobs() -> Iterator[Job]:
     """Returns the audit, the small storm, and the tests of the audit and the benchmarks."""
     qvol = str(TARGET / "debug/qvol")
     for index in range(AUDIT_JOB_COUNT):
-        options = [f"--jobs={AUDIT_JOB_COUNT}", f"--job-index={index}"]
+        options = ["--require-all", f"--jobs={AUDIT_JOB_COUNT}", f"--job-index={index}"]
         yield Job(
             f"audit/{index}",
             Kind.EXCLUSIVE,
             ["audit/run.py", qvol, *options],
             ROOT,
             timeout=1800,
+            keeps_files_on_failure=True,
         )
     storm = ["benchmarks/one_machine/storm.py", "--qvol", qvol]
     storm += ["--nodes", "50", "--volumes-per-node", "3"]

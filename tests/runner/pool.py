@@ -57,23 +57,24 @@ def run_job(job: Job, prefix: list[str], log_root: Path) -> Result:
     command = [*prefix, sys.executable, str(Path(__file__).with_name("supervise.py"))]
     command += [str(cpu_seconds_path), str(job.timeout + CLEANUP_SECONDS), *job.command]
     start_time = time.monotonic()
-    with (
-        tempfile.TemporaryDirectory(prefix="q", ignore_cleanup_errors=True) as files,
-        open(log_directory / "output", "w") as output,
-    ):
-        # Some jobs run processes as other users.
-        os.chmod(files, 0o1777)
-        environment = {"TMPDIR": files, "QVOL_TEST_HAS_CORES": "1", **job.environment}
+    # The name is short, because it starts the paths of Unix sockets.
+    temporary_directory = tempfile.mkdtemp(prefix="q")
+    # Some jobs run processes as other users.
+    os.chmod(temporary_directory, 0o1777)
+    environment = {"TMPDIR": temporary_directory, "QVOL_TEST_HAS_CORES": "1"}
+    with open(log_directory / "output", "w") as output:
         exit_code = subprocess.call(
             command,
             cwd=job.directory or log_directory,
-            env=os.environ | environment,
+            env=os.environ | environment | job.environment,
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
         )
-        # The files of a pinned data directory cannot be deleted.
-        subprocess.call(["chattr", "-R", "-f", "-i", files])
+    # The files of a pinned data directory cannot be deleted.
+    subprocess.call(["chattr", "-R", "-f", "-i", temporary_directory])
+    if not (exit_code and job.keeps_files_on_failure):
+        shutil.rmtree(temporary_directory, ignore_errors=True)
     cost = Cost(time.monotonic() - start_time, float(cpu_seconds_path.read_text()))
     return Result(job, exit_code, cost, log_directory)
 

@@ -36,3 +36,8 @@ variants each have a counterexample. Those are the scenarios in `weaker_rules.rs
 - `NBD_CMD_DISC` on any later number seemed safe for a Unix process, whose socket can be renumbered. A refused reconnection also has a later number, and would end a zombie's fence.
 - 0.2.0 stored `NAME@ID` and `NAME:VOLUME_ID@ID` over TCP alike. Converting both to guests would let a handover drop a tool's fence, and lock a `NAME@ID` writer out.
   Converting both to tools would let a guest that has only read start with outdated memory. So each record gets the kind that is stricter for it.
+- `NBD_CMD_DISC` on any later number also seemed safe for `NAME@ID`, whose reconnection is not recorded until it writes. But `qemu-img info` with the same name has such a number. It released
+  the role of the connected writer, so a handover fenced nobody, and that writer then replaced its successor's data. Only the recorded frontend can tell the two apart, so only its report counts.
+  A tool that reconnects through another frontend and writes no more keeps the role, which is the safe error.
+- One record stands for all plain readers of a session, and names one of them. That one's exit ended the record, if the controller's check was answered while the session's reports were lost or had
+  not found a new controller. A delete then succeeded under the others. The answer now says whether any plain tool is connected.

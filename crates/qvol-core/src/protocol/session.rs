@@ -116,6 +116,8 @@ pub struct ClientStates {
     pub machine: MachineId,
     /// Omits a client whose departure or last writes have yet to take effect.
     pub states: Vec<(ClientId, ClientState)>,
+    /// The frontend's session, if a plain tool has a connection in it.
+    pub plain_session: Option<SessionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -202,6 +202,25 @@ fn an_overtaken_report_does_not_remove_the_record_of_a_reader() {
 }
 
 #[test]
+fn the_exit_of_the_recorded_plain_reader_does_not_end_the_record_of_the_others() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    let (recorded, reader) = (cluster.connect(F), cluster.connect(F));
+    cluster.read(reader, X);
+    let reports = cluster.intercept(Action::Drop, &[F], ANY, |message| {
+        matches!(message, Message::ToController(_, FrontendMessage::Report { .. }))
+    });
+    cluster.remove_client(recorded);
+    cluster.run_for(TIMEOUT);
+    check_delete_is_refused(cluster);
+
+    cluster.remove_rules(&[reports]);
+    cluster.read(reader, X);
+    cluster.remove_client(reader);
+    cluster.run_for(from_millis(2000));
+    assert_eq!(decide_command(cluster, &DELETE), CommandOutcome::Done);
+}
+
+#[test]
 fn a_delete_is_refused_under_a_reader_that_found_no_room_for_its_record() {
     let cluster = &mut Cluster::new(build_options(), 16 * 4096);
     let build_tool = |label| ClientIdentity { is_pinned: false, ..build_tcp_guest(label, 10) };

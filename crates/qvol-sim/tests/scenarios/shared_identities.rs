@@ -38,6 +38,28 @@ fn a_tool_with_the_guests_id_and_address_neither_takes_nor_ends_its_role() {
 }
 
 #[test]
+fn a_reader_with_a_tools_id_does_not_end_the_role_of_the_connected_tool() {
+    for (reader_node, has_reconnected) in [(A, false), (A, true), (B, false), (B, true)] {
+        run_scenario_with(build_options(), |cluster| {
+            let identity = qvol_sim::ClientIdentity { is_pinned: false, ..build_tcp_guest(1, 10) };
+            let tool = start_writer(cluster, A, identity);
+            if has_reconnected {
+                cluster.restart(A);
+                cluster.read(tool, Z);
+            }
+            let reader = connect_as(cluster, reader_node, identity);
+            cluster.read(reader, Z);
+            cluster.disconnect_client(reader);
+            cluster.run_for(TIMEOUT);
+            assert!(is_holder(cluster, tool), "{reader_node}, {has_reconnected}");
+
+            cluster.disconnect_client(tool);
+            cluster.run_until(PROMPT, |world| !world.get_config(VOLUME).writer.has_holder());
+        });
+    }
+}
+
+#[test]
 fn a_guest_that_reconnects_behind_a_proxy_writes_as_soon_as_its_old_connection_has_ended() {
     for node in [A, B] {
         run_scenario(|cluster| {

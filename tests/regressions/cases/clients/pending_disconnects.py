@@ -50,6 +50,32 @@ def disconnect_behind_full_queue(variant):
     )
 
 
+@register_case("reading", "closing")
+def writer_after_paused_unix_client(variant):
+    """The holder's NBD_CMD_DISC is behind unread replies, and counts once it reads them or closes."""
+    cluster = start_filled_cluster()
+    client = cluster.connect_client("node1", "disk@first")
+    client.write_block(0)
+    for index in range(32):
+        client.send_request(READ, index * MIB, MIB)
+    client.send_request(DISCONNECT)
+    rival = cluster.connect_client("node1", "disk@second")
+    rival.send_request(WRITE, 0, NEW_DATA)
+    time.sleep(2)
+    if variant == "closing":
+        client.close()
+    while variant == "reading" and client.reply_lengths:
+        reply = client.receive_reply()
+        check_promise(not reply.errno, f"a read before NBD_CMD_DISC gave {reply.errno}")
+    start_time = time.monotonic()
+    error = rival.receive_reply().errno
+    seconds = time.monotonic() - start_time
+    check_promise(
+        not error and seconds < 5,
+        f"the waiting write gave {error=} after {seconds:.1f} s",
+    )
+
+
 @register_case()
 def replies_of_paused_unix_reader():
     """The client has only reads, and pauses for 14 s after another client's handshake."""

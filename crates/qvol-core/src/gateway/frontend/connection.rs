@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::queue::RequestQueue;
+use super::{connections::RoleView, queue::RequestQueue};
 use crate::{
     Access, CloseKind, ConnectionId, ConnectionNumber, Departure, Event, NumberedConnection,
     context::Context, protocol::session::WRITER_FLOW_BIT,
@@ -93,10 +93,18 @@ impl Connection {
         }
     }
 
-    /// Whether the connection keeps its plain tool's role. Over TCP, one that has never written may
-    /// belong to another process at that address.
-    pub fn is_in_use(&self) -> bool {
-        !self.is_opening() && (self.has_sent_write || !self.identity.client.is_remote())
+    /// Whether this connection shows that the client of `departure` has not left.
+    pub fn cancels_departure(&self, departure: &Departure, view: RoleView<'_>) -> bool {
+        let NumberedConnection { client, number, .. } = &self.identity;
+        if self.is_opening() || !client.may_be(&departure.client) {
+            return false;
+        } else if client.is_plain() {
+            // Over TCP, one that has never written may belong to another process at that address.
+            return self.has_sent_write || !client.is_remote();
+        }
+        // The departure is that of a reader with the holder's ID.
+        let holder = view.config.writer.find_holder(client);
+        holder.is_some_and(|it| departure.connection > it.connection && *number >= it.connection)
     }
 
     /// Closes the connection without a reply, so that a client that is still there reconnects.

@@ -93,6 +93,10 @@ impl Connections {
         self.connections.values().filter(is_open).any(|it| it.identity.client.may_be(client))
     }
 
+    pub fn has_plain_tool(&self) -> bool {
+        self.connections.values().any(|it| it.identity.client.is_plain())
+    }
+
     /// Returns the clients that have left, and whose last writes or departure have yet to take effect.
     pub fn list_leaving_clients(&self, view: RoleView<'_>) -> impl Iterator<Item = &ClientId> {
         self.list_draining_clients().chain(self.departures.list_leaving_clients(view))
@@ -281,9 +285,9 @@ impl Connections {
         let has_orphaned_writes = queue.has_orphaned_writes();
         let mut needs_access = false;
         if !has_orphaned_writes {
-            let in_use = self.connections.values().filter(|it| it.is_in_use());
-            let is_connected =
-                |client: &_| in_use.clone().any(|it| it.identity.client.may_be(client));
+            let is_connected = |departure: &Departure| {
+                self.connections.values().any(|it| it.cancels_departure(departure, view))
+            };
             self.departures.start_reports(view, is_connected);
             needs_access = self.departures.list_reported().next().is_some();
             self.start_numbering(context, view);

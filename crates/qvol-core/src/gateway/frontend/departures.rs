@@ -68,14 +68,14 @@ impl Departures {
         });
     }
 
-    /// Starts to report the departures that would change the config. It drops that of a plain tool
-    /// for which `is_connected` holds, because another close will follow.
-    pub fn start_reports(&mut self, view: RoleView<'_>, is_connected: impl Fn(&ClientId) -> bool) {
+    /// Starts to report the departures that would change the config. It drops those for which
+    /// `is_connected` holds, because another close will follow.
+    pub fn start_reports(&mut self, view: RoleView<'_>, is_connected: impl Fn(&Departure) -> bool) {
         self.0.retain_mut(|PendingDeparture { departure, is_reported, .. }| {
             if *is_reported || !view.is_changed_by(departure) {
                 return true;
             }
-            *is_reported = !(departure.client.is_plain() && is_connected(&departure.client));
+            *is_reported = !is_connected(departure);
             *is_reported
         });
     }

@@ -165,7 +165,8 @@ impl Frontend {
         states.sort_by_key(|(_, it)| !matches!(it, ClientState::Exited | ClientState::OtherBoot));
         states.truncate(MAX_CLIENT_COUNT);
         let (incarnation, machine) = (context.incarnation, context.machine);
-        let answer = ClientStates { asked_at, incarnation, machine, states };
+        let plain_session = session.filter(|it| it.connections.has_plain_tool()).map(|it| it.id);
+        let answer = ClientStates { asked_at, incarnation, machine, states, plain_session };
         context
             .send(next_hop, Message::ToController(address, FrontendMessage::ClientStates(answer)));
     }

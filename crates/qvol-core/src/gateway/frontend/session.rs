@@ -23,7 +23,7 @@ const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Session {
-    id: SessionId,
+    pub(super) id: SessionId,
     /// From the controller's last status, or from a member until there is one.
     config: Arc<VolumeConfig>,
     /// The deletion is committed. A member's `config.is_deleted` may never be.

@@ -103,8 +103,11 @@ impl Departure {
                         && self.client.is_remote()
                         && record.session == session
                 }
-                // A tool's connection is recorded only when it writes.
-                (ClientName::Proxied(_), false) => self.connection >= record.connection,
+                // A tool's connection is recorded only when it writes. A later one may belong to
+                // another process, and only the recorded frontend sees whether the tool is connected.
+                (ClientName::Proxied(_), false) if self.connection > record.connection => {
+                    record.session.frontend == session.frontend
+                }
                 // On an earlier connection, NBD_CMD_DISC may be a delayed request of another process.
                 _ => self.connection == record.connection,
             }
@@ -160,8 +163,12 @@ impl WriterState {
         !self.holders.is_empty()
     }
 
+    pub fn find_holder(&self, client: &ClientId) -> Option<&ClientRecord> {
+        find_record(&self.holders, client)
+    }
+
     pub fn is_holder(&self, client: &ClientId) -> bool {
-        find_record(&self.holders, client).is_some()
+        self.find_holder(client).is_some()
     }
 
     pub fn is_fenced(&self, client: &ClientId) -> bool {

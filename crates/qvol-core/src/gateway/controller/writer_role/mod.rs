@@ -140,9 +140,15 @@ impl WriterRole {
                 && !sessions.is_live(answer.asked_at, reader.session)
                 && find_state(reader).is_some_and(|it| it != ClientState::Connected)
         };
+        // A plain reader's record stands for every plain tool of its session.
+        let is_shared = |record: &ClientRecord| {
+            answer.plain_session == Some(record.session)
+                && record.client.is_plain()
+                && state.readers.contains(record)
+        };
         let ended = state.list_unfenced_records().chain(&state.fences).filter(|it| has_ended(it));
         for record in ended.chain(state.readers.iter().filter(|it| has_left(it))) {
-            if !self.ended_records.contains(record) {
+            if !is_shared(record) && !self.ended_records.contains(record) {
                 self.ended_records.push(record.clone());
             }
         }

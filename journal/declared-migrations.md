@@ -41,3 +41,5 @@ variants each have a counterexample. Those are the scenarios in `weaker_rules.rs
   A tool that reconnects through another frontend and writes no more keeps the role, which is the safe error.
 - One record stands for all plain readers of a session, and names one of them. That one's exit ended the record, if the controller's check was answered while the session's reports were lost or had
   not found a new controller. A delete then succeeded under the others. The answer now says whether any plain tool is connected.
+- The model gives a process one connection. QEMU opens a second when its disk is plugged in twice, and that becomes the recorded one. Its `NBD_CMD_DISC` ended the guest, whose first
+  connection then got EPERM. A process now ends only with its last connection, as a plain tool always did.

@@ -3,6 +3,7 @@
 import time
 
 from harness.dev_cluster import DevCluster
+from harness.guests import check_io, check_refusal, get_export, start_cluster, start_guest
 from harness.qemu import Qemu
 from harness.verdicts import check_promise, log_message, register_case
 
@@ -41,3 +42,26 @@ def write_after_hot_unplug(variant):
     outcome = cluster.try_write_block("node2", "disk@other")
     log_message(cluster.run_cli("volume show disk").stdout)
     check_promise(outcome == "done", f"a write after blockdev-del gave {outcome}")
+
+
+@register_case()
+def write_after_unplug_of_duplicate():
+    """QEMU opens its disk a second time and closes that, as when libvirt undoes a failed hot plug."""
+    cluster = start_cluster()
+    guest = start_guest(cluster, "node1", "unix")
+    check_io(guest, "aio_write -P 1 0 4k")
+    export = get_export(guest.disk_arguments)
+    guest.execute_command(
+        "blockdev-add",
+        driver="nbd",
+        server={"type": "unix", "path": str(cluster.nodes["node1"].nbd_socket)},
+        export=export,
+        **{"node-name": "duplicate"},
+    )
+    guest.execute_command("blockdev-del", **{"node-name": "duplicate"})
+    time.sleep(1)
+    check_io(guest, "aio_read -P 1 0 4k")
+    check_refusal(cluster, "node2", "unix", export)
+    check_io(guest, "aio_write -P 2 0 4k")
+    guest.quit_process()
+    check_io(start_guest(cluster, "node2", "unix"), "aio_read -P 2 0 4k")

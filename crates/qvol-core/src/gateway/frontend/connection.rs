@@ -98,9 +98,11 @@ impl Connection {
         let NumberedConnection { client, number, .. } = &self.identity;
         if self.is_opening() || !client.may_be(&departure.client) {
             return false;
+        } else if client.get_process().is_some() {
+            return true;
         } else if client.is_plain() {
             // Over TCP, one that has never written may belong to another process at that address.
-            return self.has_sent_write || !client.is_remote();
+            return self.has_sent_write;
         }
         // The departure is that of a reader with the holder's ID.
         let holder = view.config.writer.find_holder(client);

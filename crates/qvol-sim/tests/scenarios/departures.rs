@@ -122,3 +122,18 @@ fn a_frontend_that_stops_commits_the_disconnect_that_it_has_received() {
         cluster.run_until(PROMPT, |world| !world.get_config(VOLUME).writer.has_holder());
     });
 }
+
+#[test]
+fn a_guests_process_ends_only_with_its_last_connection() {
+    run_scenario(|cluster| {
+        let guest = start_writer(cluster, A, build_local_guest(1, A));
+        let first_connection = cluster.hold_connection(guest).unwrap();
+        cluster.reconnect_client(guest, A);
+        cluster.read(guest, X);
+        cluster.disconnect_client(guest);
+        cluster.run_for(TIMEOUT);
+        assert!(is_holder(cluster, guest));
+        cluster.release_connection(first_connection, from_millis(100));
+        wait_until_no_holder(cluster);
+    });
+}

@@ -3,7 +3,13 @@
 import time
 
 from harness.dev_cluster import DevCluster
-from harness.guests import check_io, check_refusal, get_export, start_cluster, start_guest
+from harness.guests import (
+    check_io,
+    check_refusal,
+    get_export,
+    start_cluster,
+    start_guest,
+)
 from harness.qemu import Qemu
 from harness.verdicts import check_promise, log_message, register_case
 

@@ -1,4 +1,4 @@
-# Tombstones grow without bound (open)
+# Tombstones grow without bound
 
 **Found by** an independent model-run test of resource limits.
 
@@ -11,4 +11,6 @@ deletions, each checkpoint stalled guests for 0.7 s.
 from reviving the volume. Dropping the oldest would trade a leak for a wrong answer. What is left to try: keep only the id of an old
 deleted volume, and store those outside the checkpoint, as the mapped layout does.
 
-**Tests.** The expected failure `space.records_of_deleted_volumes`.
+**Fixed** later: see [Forgetting deleted volumes](tombstones.md).
+
+**Tests.** `space.records_of_deleted_volumes`.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use qvol_core::{CallError, VolumeCall, VolumeId, VolumeLocation};
 
 use super::{
+    abandonment::is_gone,
     context::Context,
     intent::{remove_intent, replace_intent, report_outcome},
     io::Failure,
@@ -36,6 +37,7 @@ pub(super) async fn resize_volume(
         Err(_) if is_deleted_or_abandoned(context, name, location.volume).await? => {
             build_not_found_error(name)
         }
+        Err(_) if is_forgotten(context, location).await? => build_not_found_error(name),
         Err(error) => return Err(build_call_failure(&error)),
     };
     remove_intent(context, intent, Err(error)).await
@@ -76,4 +78,10 @@ pub(super) fn build_call_failure(error: &CallError) -> Failure {
         CallError::Timeout => "a majority of the volume's replicas does not answer".into(),
         _ => error.to_string(),
     })
+}
+
+/// A restored store can hold the intent of a volume whose deletion nobody remembers.
+async fn is_forgotten(context: &Rc<Context>, location: &VolumeLocation) -> Result<bool, Failure> {
+    Ok(is_gone(context, location).await?
+        && context.surveyor.state.borrow().may_have_forgotten_deletions)
 }

@@ -205,3 +205,20 @@ fn old_survey_of_the_reconciler_keeps_no_tombstone() {
     cluster.run_for(CONVERGENCE_TIME);
     assert!(!has_stored_tombstone(&cluster, volume));
 }
+
+#[test]
+fn restored_resize_of_a_forgotten_volume_is_dropped() {
+    let mut cluster = start_cluster(3);
+    cluster.create_volume(0, "disk", &[]).unwrap();
+    let resize =
+        Operation::ResizeVolume { name: "disk".into(), location: None, size_bytes: 1 << 30 };
+    let token = cluster.start_operation(0, resize);
+    cluster.wait_until_intent_recorded();
+    let backup = cluster.store.clone();
+    cluster.wait_for_result(token).unwrap();
+    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    cluster.store = backup;
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.assert_converged();
+}

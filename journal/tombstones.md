@@ -1,0 +1,69 @@
+# Forgetting deleted volumes
+
+## The problem
+
+Version 0.2.0 kept every tombstone: on each disk, in the gateway, in each host status and in the store. A shard's first update held them all, and counted
+512 bytes for each. At 131,072 it exceeded the 64 MiB mailbox, was dropped, and was built again for ever, so the disk never opened. The earlier
+[entry](bug-tombstones-grow-without-bound.md) had left this open, because dropping the oldest trades a leak for a wrong answer. So the question was when a tombstone has no work left.
+
+## The model
+
+A throwaway breadth-first search in Python, of one volume id. It had pending replicas, activations that arrive at any time, expiry, moves and a delete by any two members,
+any known committed config reaching any host, confirmations, forgetting on hosts and in the store, one restore of the store, the survey, and up to two wiped disks. It checked that
+no second majority forms, that no replica of a live volume is deleted, and that no serving volume loses its name. Without a wipe, it also checked that
+no replica, name or unsettled tombstone is left once nothing automatic can happen. A move was one step, and so was a survey. It had no rollback and no divergence,
+and the runs with two or three moves had neither the store nor pending replicas.
+
+| Rule | States | Result |
+|---|---|---|
+| Chosen: 1, 2 and 3 moves | 4,247, 12,687, 666,261 | Passes |
+| Chosen, with wipes: 1 and 2 moves | 12,922, 44,813 | Passes |
+| Forget without confirmations | 1,522 | A member that missed the deletion keeps its replica |
+| Only the last config's members confirm | 3,825 | A former member keeps its replica |
+| An activation creates a missing replica | 461 | Two delayed activations revive the id |
+| A repeated create places its old id again | 294 | The id is revived |
+| Settle without the store | 246 | The name stays taken, without any restore |
+| No survey after a restore | 291 | The name stays taken |
+| The survey allows two silent hosts | 50 | A serving volume loses its name |
+| The survey writes a tombstone | 46 | A silent host deletes a live volume's replica |
+| Delete a replica that nobody knows | 62 | The same |
+| A move's tombstone waits for nobody, 3 moves | 748,263 | **Passes.** I expected a failure |
+
+The last one needs four moves: the absent member's two peers and its successor must all leave. I did not search that far, so it is only the scenario
+`the_tombstone_of_a_move_waits_for_an_absent_former_member`. The others are in the simulator's and the catalog's `tombstones.rs`.
+
+The main finding is that safety never depended on tombstones. Replica ids are not reused and an activation creates nothing, so a confirmed absence is permanent.
+Tombstones free space and names. A create that needs no store must keep that: one set of replicas for each id.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who knows the absent former members | A list in the config. Removing an entry takes a config change, which fails commands. Never removing one makes each drained and retired host block its volumes' deletions for ever | Each replica's record, until that shard confirms. The list passes to the tombstone |
+| How a deletion reaches them | Sending the tombstone with each retry: 1.3 KB each | Asking by id, 16 bytes each. A holder answers with the existing `Locate` |
+| Where settled tombstones live | In memory only. After a restart, a deleted volume's guest would wait instead of getting an error | On disk |
+| How a host learns that the store has recorded it | From the cached catalog, which may predate the create. By writing the store's tombstone, which races with pruning | By reading the name's two keys |
+| Which listings the survey may free | Any without a replica. That hides a volume that has lost all three disks. Those older than the store's history, which misses a restore while all nodes were stopped | Those that are new to the node's cache, once some disk is at its limit |
+
+`host remove` can settle by calling `confirm_absence` for the host's shards. A generated name needs no store, so its tombstone can start with `awaits_store` clear.
+
+## What measuring and testing found
+
+The figures are in [the docs](../docs/deletion.md#measured).
+
+- **Bounding the tombstones alone gave 72 to 132 deletes a second**, with the gateway's thread at 84% of a core. Each delete fetched three whole host statuses, with every live config and
+  2,048 ids. Asking only for the one name gave 201 to 369. The machine's load differed between those runs, so the ratio is rough.
+- One round of an earlier run had a wait of 9.3 s. It ran at nice 10 on the saturated machine, all three nodes slowed together, and none logged a takeover. I did not prove the cause.
+  The last run, at normal priority, had 114 ms at most, which misses the target of 100 ms in one round of eleven.
+- I assumed that the mapped layout's buckets already kept the checkpoint small. It wrote 16 buckets a checkpoint, so 40 deletions between two checkpoints made it grow:
+  65,536, 102,400 and 139,264 bytes. It now writes up to 2 MiB of buckets. A tombstone that is deleted before it reaches a bucket no longer leaves an id behind.
+- The checkpoint files never shrank, and a start reads them whole. They are now truncated.
+- The catalog's index kept every volume that a survey had ever seen. With tombstones forgotten, a busy node would refuse a free name. It now keeps only what a last report has.
+- On real processes, one store tombstone was never pruned: the reconciler's only survey, at its start, still had the volume. Pruning now surveys first.
+
+## What is left
+
+- A survey is not atomic, so two moves during one could hide a volume. Freeing only removes the record: the next report lists it again, and a create surveys for itself.
+- A restore while every node is stopped keeps the history number, so an unfinished create in the backup looks like one that a crash interrupted. It runs again, as an empty volume
+  with a new id (the same id once in 16,384). A clock could tell them apart, but would drop pending creates under churn.
+- These grow with live state, in one message of at most 32 MiB: the catalog that a frontend fetches, and a host's busy volumes. The host table and the witnesses grow with the hosts that ever joined.

@@ -41,6 +41,11 @@ impl OpenGeneration {
             self.discarded_block_count.saturating_add(discarded_block_count);
     }
 
+    /// Whether it becomes due even if nothing more is written.
+    pub fn has_changes(&self) -> bool {
+        self.change_times.is_some()
+    }
+
     /// Has the generation written back soon, even if it changes no block.
     pub fn request_write_back(&mut self, now: Duration) {
         self.record_change(now, u64::MAX);

@@ -81,6 +81,10 @@ impl Archive {
         &mut self.replica
     }
 
+    pub fn has_pending_changes(&self) -> bool {
+        !self.pending_ids.is_empty()
+    }
+
     /// Follows a put.
     pub fn record_change(&mut self, key: RecordKey) {
         self.pending_ids.extend(get_id(&key));

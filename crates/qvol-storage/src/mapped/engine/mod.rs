@@ -325,6 +325,13 @@ impl<D: Disk> MappedEngine<D> {
             self.open_generation.request_write_back(self.now);
         }
         let is_full = || space.get_disk_space(allocator).is_full;
+        // An idle disk would otherwise keep its forgotten tombstones, and read them at each start.
+        if self.store.archive.has_pending_changes()
+            && !self.open_generation.has_changes()
+            && !is_full()
+        {
+            self.open_generation.record_change(self.now, 0);
+        }
         if (has_garbage && is_full()) || self.open_generation.is_due(self.now, &self.wal, is_full) {
             self.close_generation();
         }

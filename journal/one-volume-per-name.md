@@ -52,3 +52,15 @@ data the operator would take for the current one's.
 unique by its id needs all 64 bits random.
 
 **Nothing parses an id out of a name.** 0.2.0 accepted `x.r-0123456789abcdef` as a chosen name, so the suffix proves nothing.
+
+## Found by an independent model-run review
+
+**A repair freed the name of a volume that had moved.** It is the table's third row once more. The volume moved off all three hosts while the store
+was down, its new hosts failed, and the store returned empty. The cache listed only hosts that answered without a replica, so a create took the name.
+A repair now keeps every cached name while two hosts are silent, as the other two ways to free a name do. The price: a reconciler with a very old cache
+can list a forgotten volume until at most one host is silent. Test: `moved_volumes.store_is_wiped_while_new_hosts_are_down`.
+
+**A wipe gave a shared name to its old volume.** The repair rebuilt the record from the reports, so the volume with running hosts became the owner,
+and that record then erased the conflict from every cache. The plain name read the old data, with the store up. A repair now first writes the cached
+duplicates and their owner, through the function that the migration uses. So this much of "restoring from caches" is back. It is limited to a noticed wipe or restore, in which
+the cache is the newer of the two. Test: `reused_names.store_is_wiped_while_new_volume_is_down`.

@@ -155,6 +155,11 @@ impl VolumeRecord {
         }
     }
 
+    /// Whether `volume` is this record's, or one of its duplicates.
+    pub(crate) fn has_volume(&self, volume: VolumeId) -> bool {
+        self.volume == volume || self.duplicates.iter().any(|it| it.volume == volume)
+    }
+
     pub fn get_location(&self) -> VolumeLocation {
         VolumeLocation { volume: self.volume, nodes: self.nodes.clone() }
     }

@@ -12,14 +12,12 @@ use futures::{
 use qvol_core::{HostCall, NodeId, Reply, VolumeId, VolumeLocation, compute_name_hash};
 
 use super::{
-    context::Context, io::Failure, survey::STRAGGLER_DELAY, sync::PAGE_SIZE,
-    volume_index::VolumeIndex,
+    context::Context, duplicates::MAX_DUPLICATE_COUNT, io::Failure, survey::STRAGGLER_DELAY,
+    sync::PAGE_SIZE, volume_index::VolumeIndex,
 };
 use crate::{Entry, Guard, StoreError, StoreRequest, Transaction, records::*};
 
 const MAX_CONCURRENT_UPDATE_COUNT: usize = 256;
-/// Every node caches them, and probes them at each handshake.
-pub(super) const MAX_DUPLICATE_COUNT: usize = 16;
 
 /// Compares every record with the survey, and corrects it. Skips `creating_names`, whose intents
 /// write their own records. Fails if any difference remains.
@@ -81,9 +79,7 @@ pub(super) async fn update_record(
         record = plan(choose_owner(context, name, stored.as_ref()).await);
     }
     if let Some(new) = &record
-        && stored.as_ref().is_none_or(|it| {
-            it.volume != new.volume && it.duplicates.iter().all(|it| it.volume != new.volume)
-        })
+        && stored.as_ref().is_none_or(|it| !it.has_volume(new.volume))
         && new.recovered_from.is_none()
         && !may_take_name(context, name, new).await
     {

@@ -10,7 +10,7 @@ use futures::future::try_join4;
 use qvol_core::{VolumeId, VolumeLocation};
 use serde::Deserialize;
 
-use super::{context::Context, follow::MAX_DUPLICATE_COUNT, sync::PAGE_SIZE};
+use super::{context::Context, duplicates::add_volume, sync::PAGE_SIZE};
 use crate::{Entry, Guard, StoreError, Transaction, records::*};
 
 /// The name of each volume that was deleted without a majority, by volume id.
@@ -71,7 +71,8 @@ pub(super) async fn migrate_store(context: &Rc<Context>) -> Result<(), StoreErro
     let legacy_entries = [tombstones, abandonments, rivals].into_iter().flatten();
     for LegacyEntry { entry, name, locations, is_abandoned } in legacy_entries {
         for location in locations {
-            add_volume(context, &name, location, is_abandoned).await?;
+            let record = VolumeRecord { is_abandoned, ..VolumeRecord::from_location(location) };
+            add_volume(context, &name, record).await?;
         }
         let guards = vec![Guard::Equals(entry.key.clone(), entry.value)];
         context.committer.commit(Transaction { guards, writes: vec![(entry.key, None)] }).await?;
@@ -81,34 +82,4 @@ pub(super) async fn migrate_store(context: &Rc<Context>) -> Result<(), StoreErro
         context.committer.commit(Transaction { guards: Vec::new(), writes }).await?;
     }
     Ok(())
-}
-
-/// Makes the record of `name` mention the volume at `location`, unless that is deleted.
-async fn add_volume(
-    context: &Rc<Context>,
-    name: &str,
-    location: VolumeLocation,
-    is_abandoned: bool,
-) -> Result<(), StoreError> {
-    let (key, volume) = (get_volume_key(name), location.volume);
-    let (_, [entry, tombstone]) =
-        context.io.get_entries([&key, &get_tombstone_key(volume)]).await?;
-    if tombstone.as_ref().is_some_and(is_deletion) {
-        return Ok(());
-    }
-    let record = match entry.as_ref().and_then(decode::<VolumeRecord>) {
-        None => VolumeRecord { is_abandoned, ..VolumeRecord::from_location(location) },
-        Some(mut record) => {
-            let is_known =
-                record.volume == volume || record.duplicates.iter().any(|it| it.volume == volume);
-            if is_known || record.duplicates.len() >= MAX_DUPLICATE_COUNT {
-                return Ok(());
-            }
-            record.duplicates.push(location);
-            record
-        }
-    };
-    let guards = vec![Guard::Equals(key.clone(), entry.and_then(|entry| entry.value))];
-    let writes = vec![(key, Some(encode(&record)))];
-    context.committer.commit(Transaction { guards, writes }).await
 }

@@ -10,6 +10,7 @@ mod context;
 mod create;
 mod deletion;
 mod drain;
+mod duplicates;
 mod follow;
 mod intent;
 mod intent_driver;

@@ -20,6 +20,7 @@ use super::{
     abandonment::restore_abandonments,
     context::Context,
     drain::restore_drain_intents,
+    duplicates::restore_duplicates,
     follow::follow_replicas,
     intent::list_intents,
     intent_driver::adopt_intents,
@@ -148,6 +149,10 @@ impl Reconciler {
         adopt_intents(context, &intents);
         if self.followed.is_none() {
             restore_abandonments(context).await?;
+            // Outside a repair, the cache may be the older of the two.
+            if !is_repaired {
+                restore_duplicates(context).await?;
+            }
         }
         self.merge_status_records(context).await?;
         // The status records may be as old as a backup, so a new reconciler asks the hosts.

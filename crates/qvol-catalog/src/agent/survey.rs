@@ -15,6 +15,7 @@ use qvol_core::{
 };
 
 use super::{
+    abandonment::MAX_SILENT_HOST_COUNT,
     io::{CALL_TIMEOUT, Failure, Io},
     volume_index::{ReportSource, VolumeIndex},
 };
@@ -113,12 +114,16 @@ impl Survey {
         pending.collect()
     }
 
-    /// Keeps the names in `cached` that have a missing host, so that no new volume gets them.
-    /// Such a record has a size of 0 until a replica reports.
+    /// Keeps the names in `cached` whose volume the missing hosts may hold, also after moves that
+    /// `cached` lacks, so that no new volume gets them. Such a record has a size of 0 until a replica reports.
     pub fn keep_unanswered_names(&mut self, cached: &BTreeMap<String, VolumeLocation>) {
+        let may_hide_quorum = self.count_missing_hosts() > Some(MAX_SILENT_HOST_COUNT);
         let has_answered = |node| self.hosts.get(node).is_some_and(|host| host.has_answered);
         for (name, location) in cached {
-            if location.nodes.is_empty() || !location.nodes.iter().all(has_answered) {
+            if may_hide_quorum
+                || location.nodes.is_empty()
+                || !location.nodes.iter().all(has_answered)
+            {
                 self.volumes.insert_if_absent(name, VolumeRecord::from_location(location.clone()));
             }
         }

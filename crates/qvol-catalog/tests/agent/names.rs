@@ -1,6 +1,9 @@
 //! Only a deletion that a volume's own quorum commits frees its name.
 
-use qvol_catalog::*;
+use qvol_catalog::{
+    records::{VOLUME_PREFIX, VolumeRecord},
+    *,
+};
 use qvol_core::{Call, CallError, NameKind, Reply, VolumeCall, VolumeId, VolumeLocation};
 
 use crate::{CONVERGENCE_TIME, cluster::*, from_secs};
@@ -122,6 +125,21 @@ fn listed_members_do_not_free_the_name_of_a_volume_that_has_moved() {
         cluster.start_hosts(NEW_HOSTS);
         assert_eq!(cluster.resolve_name(5, "disk"), Ok(volume));
     }
+}
+
+/// The same counterexample, for a repair: the cache lists only hosts that the volume has left.
+#[test]
+fn repair_keeps_the_name_of_a_volume_that_has_moved_to_silent_hosts() {
+    let (mut cluster, location) = start_cluster(8);
+    move_unrecorded(&mut cluster, &location, &OLD_HOSTS, &NEW_HOSTS);
+    cluster.kill_hosts(NEW_HOSTS);
+    (cluster.store, cluster.store_fault) = (MemoryStore::default(), StoreFault::None);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    cluster.assert_name_is_taken(0);
+    cluster.start_hosts(NEW_HOSTS);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.assert_converged();
+    assert_eq!(cluster.resolve_name(0, "disk"), Ok(location.volume));
 }
 
 #[test]
@@ -283,6 +301,40 @@ fn duplicate_does_not_take_the_name_while_its_owner_is_down() {
     cluster.run_for(CONVERGENCE_TIME);
     assert_eq!(cluster.list_volumes()["disk"].volume, old_volume);
     (0..4).for_each(|index| assert_eq!(cluster.resolve_name(index, "disk"), Ok(old_volume)));
+}
+
+#[test]
+fn wipe_or_restore_does_not_give_the_name_to_a_duplicate_while_its_owner_is_down() {
+    for is_restored in [false, true] {
+        let (mut cluster, [old_volume, new_volume]) = reuse_lost_name();
+        cluster.start_hosts(OLD_HOSTS);
+        cluster.run_for(CONVERGENCE_TIME);
+        cluster.kill_hosts(NEW_HOSTS);
+        let record = cluster.list_volumes()["disk"].clone();
+        cluster.store = MemoryStore::default();
+        if is_restored {
+            let record = VolumeRecord { volume: old_volume, duplicates: Vec::new(), ..record };
+            let key = format!("{VOLUME_PREFIX}disk");
+            cluster.write_store(vec![(key, serde_json::to_string(&record).ok())]);
+        }
+        cluster.run_for(2 * CONVERGENCE_TIME);
+        (0..4).for_each(|index| assert_name_is_refused(&mut cluster, index));
+        assert_eq!(cluster.list_volumes()["disk"].volume, new_volume);
+    }
+}
+
+#[test]
+fn wipe_keeps_a_duplicate_whose_hosts_are_down() {
+    let (mut cluster, _) = reuse_lost_name();
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.kill_hosts(OLD_HOSTS);
+    cluster.store = MemoryStore::default();
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_hosts(NEW_HOSTS);
+    cluster.start_hosts(OLD_HOSTS);
+    assert_name_is_refused(&mut cluster, 0);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 import re
 import time
 
-from cases.naming.recovered_names import lose_majority, read_labels
+from cases.naming.recovered_names import lose_majority, read_labels, wipe_etcd
 from harness.deployment import Deployment, read_store
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
@@ -91,6 +91,21 @@ def old_majority_returns(method):
     cluster.start_nodes(*new_hosts)
     cluster.retry_cli(command)
     check_name(cluster, "new")
+
+
+@register_case()
+def store_is_wiped_while_new_volume_is_down():
+    cluster, old_id = reuse_name("recover")
+    new_hosts = cluster.list_replica_hosts()
+    cluster.start_nodes("node2", "node3")
+    find_delete_command(cluster, "name_conflict", old_id)
+    time.sleep(15)
+    wipe_etcd(cluster)
+    cluster.kill_nodes(*new_hosts)
+    cluster.start_etcd()
+    require_condition(lambda: "repaired" in read_store(), 60, "the repair", 1)
+    time.sleep(3)
+    check_name_is_refused(cluster)
 
 
 @register_case()

@@ -132,6 +132,9 @@ fn a_host_reads_status_and_prints_its_own_socket_without_an_admin_certificate() 
     run_qemu_io(uri.trim(), &["write 0 4k"]);
     let error = run_failing_command(&mut build_command(&["volume", "delete", "disk", "--force"]));
     assert_contains(&error, "a host certificate may not");
+    let output = build_command(&["volume", "delete", "disk", "--json"]).output().unwrap();
+    let error: serde_json::Value = serde_json::from_slice(&output.stderr).unwrap();
+    assert_eq!((error["kind"].as_str(), output.status.code()), (Some("forbidden"), Some(3)));
     cluster.wait_until_healthy("disk");
 }
 

@@ -1,6 +1,9 @@
 //! One gateway with no shard, or with several.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use qvol_core::*;
 
@@ -16,6 +19,10 @@ struct Host {
     lost_updates: Vec<usize>,
     update_count: usize,
     max_message_bytes: usize,
+    /// How long the gateway's messages take to reach a shard.
+    shard_delay: Duration,
+    /// With the time at which each was sent.
+    shard_messages: VecDeque<(Duration, Slot, Message)>,
     now: Duration,
 }
 
@@ -54,6 +61,8 @@ impl Host {
             lost_updates: Vec::new(),
             update_count: 0,
             max_message_bytes: 0,
+            shard_delay: Duration::ZERO,
+            shard_messages: VecDeque::new(),
             now: Duration::ZERO,
         };
         host.run_step();
@@ -81,14 +90,21 @@ impl Host {
         let mut call_result = None;
         while let Some(event) = self.gateway.pop_event() {
             match event {
-                Event::Send { to: Endpoint { node, part: Part::Shard(slot) }, message }
+                Event::Send { to: Endpoint { part: Part::Shard(slot), .. }, message }
                     if is_running(&slot) =>
                 {
-                    self.shards.get_mut(&slot).unwrap().handle_message(node.into(), message);
+                    self.shard_messages.push_back((self.now, slot, message));
                 }
                 Event::CallCompleted { result, .. } => call_result = Some(result),
                 _ => {}
             }
+        }
+        while let Some((_, slot, message)) = self
+            .shard_messages
+            .pop_front_if(|(sent_at, ..)| *sent_at + self.shard_delay <= self.now)
+        {
+            let sender = self.gateway.get_id().into();
+            self.shards.get_mut(&slot).unwrap().handle_message(sender, message);
         }
         call_result
     }
@@ -194,6 +210,55 @@ fn a_large_disk_opens_in_pages_and_no_status_shows_a_part_of_it() {
         }
         assert!(status.replicas.iter().map(|replica| replica.volume.0).eq(0..2100));
         assert!(host.max_message_bytes < 600 << 10, "an update has {}", host.max_message_bytes);
+    }
+}
+
+/// A gateway that lags asks for the whole state several times, so one copy can be lost after another.
+#[test]
+fn no_pattern_of_lost_updates_hides_a_replica() {
+    const REPLICA_COUNT: u64 = 12;
+    for pattern in 0..1u32 << 8 {
+        let lost_updates = Vec::from_iter((0..8).filter(|index| pattern >> index & 1 == 1));
+        let mut host = Host {
+            lost_updates: lost_updates.clone(),
+            update_count: 0,
+            shard_delay: 2 * STEP,
+            ..Host::new(&SLOTS[..1])
+        };
+        for volume in (0..REPLICA_COUNT).map(VolumeId) {
+            let call = HostCall::CreateReplica { volume, required_bytes: 0 };
+            let message = Message::CallHost { token: u64::MAX - volume.0, call };
+            host.shards.get_mut(&SLOTS[0]).unwrap().handle_message(NodeId(1).into(), message);
+            host.run_step();
+        }
+        host.set_hung_slot(None);
+        let volumes = Vec::from_iter(host.get_status().replicas.iter().map(|it| it.volume.0));
+        assert_eq!(volumes, Vec::from_iter(0..REPLICA_COUNT), "{lost_updates:?}");
+    }
+}
+
+#[test]
+fn a_peer_gets_the_volumes_only_of_a_catalog_that_fits_a_message() {
+    for (volume_count, expected_count) in [(100_000, 100_000), (100_001, 0)] {
+        let mut host = Host::new(&[]);
+        let create_entry = |index: u64| {
+            // A replacement in progress lists four hosts.
+            let nodes = Vec::from_iter((0..4).map(|node| NodeId(u64::MAX - node)));
+            let location = VolumeLocation { volume: VolumeId(u64::MAX - index), nodes };
+            (format!("{index:0MAX_NAME_LENGTH$}"), location)
+        };
+        let volumes = BTreeMap::from_iter((0..volume_count).map(create_entry)).into();
+        host.run_call(Call::SetCatalog(CatalogCopy { volumes, ..CatalogCopy::default() })).unwrap();
+        let request = Message::GetCatalog { host_digest: 0, volume_digest: Some(0) };
+        host.gateway.handle_message(NodeId(1).into(), request);
+        let Some(Event::Send { message, .. }) = host.gateway.pop_event() else {
+            panic!("the gateway sent no reply");
+        };
+        let Message::Catalog(catalog) = &message else { panic!("the reply is no catalog") };
+        assert_eq!((catalog.hosts.len(), catalog.volumes.len()), (1, expected_count));
+        assert!(message.estimate_bytes() < MAX_MESSAGE_BYTES, "{}", message.estimate_bytes());
+        // JSON is longer than the wire's CBOR, which has the same field names.
+        assert!(serde_json::to_vec(catalog).unwrap().len() < MAX_MESSAGE_BYTES);
     }
 }
 

@@ -109,7 +109,7 @@ impl LocalShards {
         update: &ShardUpdate,
     ) -> bool {
         let Some(entry) = self.by_slot.get_mut(&slot) else { return false };
-        if update.sequence == 0 {
+        if update.starts_whole_state {
             let mut replicas = entry.as_ref().map(|old| old.replicas.clone()).unwrap_or_default();
             let ids = BTreeSet::from_iter(update.replicas.iter().map(|it| it.status.replica));
             replicas.retain(|id, _| ids.contains(id));
@@ -117,7 +117,7 @@ impl LocalShards {
                 slot,
                 ShardView {
                     incarnation: update.incarnation,
-                    next_sequence: Some(0),
+                    next_sequence: Some(update.sequence),
                     updated_at: context.now,
                     shard_time: update.now,
                     disk: update.disk.clone(),

@@ -29,7 +29,7 @@ impl Gateway {
         for (node, stamps) in update.witnesses {
             stamps.into_iter().for_each(|it| self.witnesses.record_stamp(node, it));
         }
-        if update.sequence == 0 {
+        if update.starts_whole_state {
             self.send_gateway_update(slot, self.witnesses.list_by_node());
         } else if update.has_next_page {
             self.send_gateway_update(slot, Vec::new());

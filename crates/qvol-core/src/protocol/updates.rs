@@ -13,8 +13,10 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ShardUpdate {
     pub(crate) incarnation: Incarnation,
-    /// Counts from 0, which starts the whole state. After a gap, the gateway asks for that.
+    /// Never repeats within `incarnation`. After a gap, the gateway asks for the whole state.
     pub(crate) sequence: u64,
+    /// This is the first page of the whole state.
+    pub(crate) starts_whole_state: bool,
     /// The next update continues this one. The gateway asks for it with a [`GatewayUpdate`].
     pub(crate) has_next_page: bool,
     /// The shard's time.

@@ -335,7 +335,8 @@ impl<S: Storage> Shard<S> {
                 self.set.disk.save_witnesses(context.now);
             }
         } else {
-            (self.publisher, context.needs_update) = (Publisher::default(), true);
+            self.publisher.restart();
+            context.needs_update = true;
         }
     }
 }

@@ -23,6 +23,7 @@ pub(super) struct Publisher {
     sent_at: Duration,
     /// The rest of the last update. Later changes wait for it.
     pages: VecDeque<ShardUpdate>,
+    /// `None` if the whole state is next.
     disk: Option<DiskSummary>,
     replicas: BTreeMap<ReplicaId, ReplicaSummary>,
     incidents: Vec<Incident>,
@@ -30,6 +31,11 @@ pub(super) struct Publisher {
 }
 
 impl Publisher {
+    /// Sends the whole state next. The sequence continues, so that the loss of that update is a gap too.
+    pub fn restart(&mut self) {
+        *self = Self { next_sequence: self.next_sequence, ..Self::default() };
+    }
+
     pub fn has_next_page(&self) -> bool {
         !self.pages.is_empty()
     }
@@ -46,7 +52,7 @@ impl Publisher {
         if let Some(page) = self.pages.pop_front() {
             return Some(ShardUpdate { now: context.now, ..page });
         }
-        let is_whole = self.next_sequence == 0;
+        let is_whole = self.disk.is_none();
         let is_starting = rollback_check.is_starting();
         let summaries =
             replicas.values().map(|it| summarize_replica(context, disk, it, is_starting));
@@ -62,6 +68,7 @@ impl Publisher {
         let update = ShardUpdate {
             incarnation: context.incarnation,
             sequence: self.next_sequence,
+            starts_whole_state: is_whole,
             has_next_page: false,
             now: context.now,
             checked_witnesses: checked.filter(|it| self.checked_witnesses.insert(*it)).collect(),

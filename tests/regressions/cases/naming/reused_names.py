@@ -109,6 +109,28 @@ def store_is_wiped_while_new_volume_is_down():
 
 
 @register_case()
+def commands_do_not_prefer_old_volume():
+    """Only the old volume has a majority."""
+    cluster, old_id = reuse_name("abandon")
+    new_id = cluster.show_volume()["id"]
+    cluster.start_nodes("node2", "node3")
+    find_delete_command(cluster, "name_conflict", old_id)
+    cluster.kill_nodes("node4", "node5")
+    time.sleep(10)
+    export = cluster.query_json("volume uri disk --node node1")["guest_export"]
+    check_promise(new_id in export, f"`volume uri` prints {export}")
+    problems = cluster.query_json("status")["problems"]
+    actions = [it["action"] for it in problems if it["kind"] == "leftover_volume"]
+    check_promise(new_id not in " ".join(actions), f"status advises {actions}")
+    result = cluster.try_cli("volume delete disk --force")
+    check_promise(
+        result.returncode != 0 and old_id in result.text and new_id in result.text,
+        f"a delete by the plain name says {result.text!r}",
+    )
+    assert cluster.try_read_label("node2", f"disk:{old_id}") == "old"
+
+
+@register_case()
 def operator_keeps_old_volume():
     """The kept volume opens without the store, and has alerts."""
     cluster, _ = reuse_name("recover")

@@ -64,3 +64,7 @@ can list a forgotten volume until at most one host is silent. Test: `moved_volum
 and that record then erased the conflict from every cache. The plain name read the old data, with the store up. A repair now first writes the cached
 duplicates and their owner, through the function that the migration uses. So this much of "restoring from caches" is back. It is limited to a noticed wipe or restore, in which
 the cache is the newer of the two. Test: `reused_names.store_is_wiped_while_new_volume_is_down`.
+
+**A returning host's cache replaced a reservation.** A host with no listed volume takes a peer's catalog. If the only record was a reservation, every host
+took the outdated catalog of the volume's returning hosts, until its next poll or for the whole outage of the store. Status then lacked `leftover_volume`.
+A reserved name now counts as a catalog. Test: `outdated_catalog_of_a_returning_host_does_not_replace_a_reservation`.

@@ -83,6 +83,19 @@ fn abandoned_volume_is_hidden_and_its_name_is_reserved() {
     cluster.assert_name_is_taken(0);
 }
 
+/// The reservation is the catalog's only record, so its list of volumes is empty.
+#[test]
+fn outdated_catalog_of_a_returning_host_does_not_replace_a_reservation() {
+    let (mut cluster, volume) = start_cluster_with_reserved_name();
+    cluster.store_fault = StoreFault::Down;
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(CONVERGENCE_TIME);
+    for index in [0, 4, 5, 6] {
+        let catalog = cluster.get_catalog(index);
+        assert!(catalog.abandoned_volumes.contains_key(&volume), "host {index}: {catalog:?}");
+    }
+}
+
 /// The counterexample to freeing a name once its hosts count as gone.
 #[test]
 fn hosts_that_were_given_up_return_to_a_name_that_no_other_volume_has() {

@@ -150,9 +150,10 @@ impl Gateway {
         );
     }
 
-    /// A host that has volume locations gets their updates from the store.
+    /// A host that has volume locations or reserved names gets their updates from the store.
     fn is_taking_volumes_from_peers(&self) -> bool {
-        !self.is_host() || self.context.directory.get_catalog().volumes.is_empty()
+        let catalog = self.context.directory.get_catalog();
+        !self.is_host() || (catalog.volumes.is_empty() && catalog.abandoned_volumes.is_empty())
     }
 
     pub(super) fn handle_heartbeat(&mut self, from: NodeId, heartbeat: &Heartbeat) {

@@ -57,7 +57,8 @@ The figures are in [the docs](../docs/deletion.md#measured).
   The last run, at normal priority, had 114 ms at most, which misses the target of 100 ms in one round of eleven.
 - I assumed that the mapped layout's buckets already kept the checkpoint small. It wrote 16 buckets a checkpoint, so 40 deletions between two checkpoints made it grow:
   65,536, 102,400 and 139,264 bytes. It now writes up to 2 MiB of buckets. A tombstone that is deleted before it reaches a bucket no longer leaves an id behind.
-- The checkpoint files never shrank, and a start reads them whole. They are now truncated.
+- The checkpoint files never shrank, and a start reads them whole. They are now truncated. And only changed blocks or a full WAL caused a checkpoint, so an idle disk kept
+  its forgotten tombstones. A changed bucket now causes one too.
 - The catalog's index kept every volume that a survey had ever seen. With tombstones forgotten, a busy node would refuse a free name. It now keeps only what a last report has.
 - On real processes, one store tombstone was never pruned: the reconciler's only survey, at its start, still had the volume. Pruning now surveys first.
 

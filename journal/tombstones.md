@@ -61,6 +61,8 @@ The figures are in [the docs](../docs/deletion.md#measured).
   its forgotten tombstones. A changed bucket now causes one too.
 - The catalog's index kept every volume that a survey had ever seen. With tombstones forgotten, a busy node would refuse a free name. It now keeps only what a last report has.
 - On real processes, one store tombstone was never pruned: the reconciler's only survey, at its start, still had the volume. Pruning now surveys first.
+- An independent model-run review found that each whole state restarted the updates' sequence at 0. A lagging gateway asks for it several times. If one was lost right after another,
+  the next update fitted the older one, and the gateway lacked a replica until that changed. The sequence now continues. Test: `no_pattern_of_lost_updates_hides_a_replica`.
 
 ## What is left
 

@@ -51,8 +51,9 @@ impl Run {
         is_open.then(|| self.world.get_client_volume(client))
     }
 
-    /// Every replica must go. Only if no host knows of the deletion any more, which takes two disks
-    /// that lost state, or one that has returned to before its confirmation, is the store's tombstone applied as the catalog agent would.
+    /// Every replica must go. The store's tombstone is applied, as the catalog agent would, only if no
+    /// host knows of the deletion any more. That takes two disks that lost state or, if settled
+    /// tombstones are forgotten, one that was rolled back to before its confirmation.
     fn check_deletion(&mut self, volume: VolumeIndex) {
         let id = self.world.get_volume(volume).id;
         let is_known = self

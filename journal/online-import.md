@@ -29,7 +29,7 @@ only logs repairs and a cursor. A staged payload can now be logged in parts, so 
 ## Unconfirmed blocks
 
 Version 0.2.0 compared them inside the resync, with timeouts. Each timeout was a way to lose a block, and each wait a way to break a rate limit:
-five `bug-*` entries record that. The design was to let such a block hold up its replica's import until all voters have answered.
+five `bug-*` entries record that. The first plan was to let such a block hold up its replica's import until all voters have answered.
 
 The block waits, but the import does not. Mapped directories of format 3 hold CRC32Cs as well, so the map has to store unconfirmed blocks anyway. Stopping the cursor would
 add nothing to that, and would let one dead host keep a disk that is short of space from importing. What does matter:

@@ -223,8 +223,31 @@ fn zeroing_and_deleting_a_whole_volume_leave_the_device_to_a_light_writer() {
             let old_bytes = used_bytes.replace(harness.get_disk().get_used_bytes());
             assert!(old_bytes <= used_bytes.get() + MIB, "one step freed over 1 MiB");
         }));
-        assert!(used_bytes.get() < empty_bytes + 24 * MIB, "{used_bytes:?} after {empty_bytes}");
+        // The files keep two spare growth steps of 4 MiB, and are sized in regions of 1 MiB.
+        assert!(used_bytes.get() < empty_bytes + 11 * MIB, "{used_bytes:?} after {empty_bytes}");
     }
+}
+
+#[test]
+fn discard_storm_leaves_the_device_to_a_light_writer_and_is_freed_in_full_across_a_restart() {
+    const RANGE_COUNT: u64 = 32_768;
+    let mut harness = create_harness(16 * MIB);
+    (0..RANGE_COUNT / 32).for_each(|index| harness.write(FIRST, index * 64..(index + 1) * 64, 1));
+    harness.checkpoint();
+    let mut writer = HeavyWriter::new(16, |number| {
+        (number < RANGE_COUNT).then(|| build_zero(2 * number..2 * number + 1))
+    });
+    let free_bytes = harness.get_space().free_bytes;
+    let duration = Duration::from_millis(1500);
+    assert_isolated(&run_light_writer(&mut harness, duration, |harness| writer.advance(harness)));
+    assert_eq!(writer.last_index, RANGE_COUNT, "the discards waited for their space to be freed");
+
+    let mut harness = harness.restart(|_| {});
+    harness.run_for(Duration::from_secs(3));
+    harness.checkpoint();
+    let freed_bytes = harness.get_space().free_bytes - free_bytes;
+    assert!(freed_bytes >= 127 * MIB, "{freed_bytes} bytes of 128 MiB were freed");
+    (0..RANGE_COUNT).for_each(|index| harness.assert_data(FIRST, 2 * index + 1..2 * index + 2, 1));
 }
 
 /// Returns an engine with 64 MiB in [`FIRST`], `free_bytes` of free space, and slow punches.
@@ -252,6 +275,17 @@ fn overwrites_that_outrun_the_punches_do_not_fill_the_disk() {
         assert!(!harness.get_space().is_full, "full after {} writes", writer.last_index);
     });
     assert_eq!(writer.last_index, 512);
+}
+
+#[test]
+fn light_writer_does_not_slow_the_freeing_of_a_nearly_full_disk() {
+    let mut harness = create_filled_harness(8 * MIB, Duration::from_millis(20));
+    run_light_writer(&mut harness, LIGHT_INTERVAL, |_| {});
+    let free_bytes = harness.get_space().free_bytes;
+    harness.delete_replica(FIRST);
+    // The checkpoint that frees all of it is due after 500 ms.
+    run_light_writer(&mut harness, Duration::from_millis(600), |_| {});
+    assert!(harness.get_space().free_bytes >= free_bytes + 64 * MIB, "{:?}", harness.get_space());
 }
 
 #[test]

@@ -248,9 +248,15 @@ fn caches_give_way_to_the_buffers_of_the_node_until_those_shrink() {
         ..<_>::default()
     };
     let mut harness = Harness::create(options);
-    let list_blocks = || (0..1024).map(|page| page * 256..page * 256 + 1);
-    list_blocks().for_each(|blocks| harness.write(FIRST, blocks, 1));
-    harness.checkpoint();
+    let list_blocks = || (0..1024).map(|page| page * 512..page * 512 + 1);
+    for blocks in list_blocks() {
+        harness.write(FIRST, blocks.clone(), 1);
+        // Each has its own version, so the blocks that are read are in different pages of the map.
+        let build_run = |block| build_entry(block, build_zero(block..block + 1)).into();
+        let runs = (blocks.end..blocks.start + 512).map(build_run).collect();
+        harness.repair_blocks(FIRST, runs).unwrap();
+        harness.checkpoint();
+    }
     let mut measure_memory = |buffer_bytes| {
         for _ in 0..6 {
             harness.report_buffer_bytes(buffer_bytes);
@@ -259,8 +265,8 @@ fn caches_give_way_to_the_buffers_of_the_node_until_those_shrink() {
         }
         harness.get_memory_bytes() as u64 / MIB
     };
-    // The buffers take the WAL's share, and then the block cache's. The map has only a few pages.
-    assert_eq!([0, 7 << 20, 100 << 20, 0].map(&mut measure_memory), [4, 1, 0, 4]);
+    // The buffers take the WAL's share, then the block cache's, then the table cache's.
+    assert_eq!([0, 7 << 20, 100 << 20, 0].map(&mut measure_memory), [8, 5, 1, 8]);
 }
 
 #[test]

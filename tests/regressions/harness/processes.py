@@ -11,7 +11,10 @@ cleanup_stack = contextlib.ExitStack()
 
 
 def get_program(variable="QVOL"):
-    """QVOL is the program under test, QVOL_OLD release 0.1.0, and QVOL_QEMU qemu-system-x86_64."""
+    """QVOL is the program under test, and QVOL_QEMU qemu-system-x86_64.
+
+    QVOL_OLD is release 0.1.0, QVOL_0_2_0 release 0.2.0, and QVOL_63C5D30 a commit between them.
+    """
     assert os.environ.get(variable), f"{variable} is not set"
     return os.environ[variable]
 

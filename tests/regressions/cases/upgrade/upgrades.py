@@ -165,16 +165,20 @@ def pending_create():
     process = cluster.start_cli(
         "volume create disk --size 64MiB --count 1000", log_name="create"
     )
-    require_condition(
-        lambda: any(key.startswith("catalog/volumes/disk") for key in read_store()),
-        30,
-        "a volume",
-        0.001,
-    )
-    cluster.stop_nodes(*cluster.nodes)
+
+    def pause_at_placed_create():
+        """The nodes run for 5 ms at a time, because all creates can end during one read of the store."""
+        cluster.signal_nodes(signal.SIGCONT, *cluster.nodes)
+        time.sleep(0.005)
+        cluster.signal_nodes(signal.SIGSTOP, *cluster.nodes)
+        # The second read follows any transaction that was in flight.
+        return list_placed_names() and list_placed_names()
+
+    require_condition(pause_at_placed_create, 120, "a placed create", 0.001)
+    cluster.kill_nodes(*cluster.nodes)
     process.kill()
-    if not (names := list_placed_names()):
-        raise Skipped("no create was between placement and completion")
+    names = list_placed_names()
+    assert names, "no create was between placement and completion"
     cluster.upgrade_nodes(*cluster.nodes)
     cluster.wait_for_hosts()
     wait_until(lambda: not list_placed_names(), 75, 1)

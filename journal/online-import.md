@@ -56,6 +56,17 @@ But if the third host then returns without it, the entry may be torn, and the bl
 - A deleted replica's files first waited for a checkpoint, which a full disk cannot write without their space.
 - With the tests' WAL of 1 MiB, a chunk spans three generations, and its staged payloads expire. 1 MiB then had 35 gaps. With 16 MiB it has at most 5.
 
+## What the review found
+
+- **The turns did not protect against a reader's defect.** The comparison skipped blocks that both replicas read as corrupt, and both read through the same code. With the block files of
+  all hosts removed or zeroed after the start, all three replicas stored corrupt blocks and deleted their tables. Putting the files back then gave `EIO`
+  (`imports.block_files_vanish_after_the_start`). A corrupt block now holds the turn until it is repaired. A disk that is short of space takes no turns, so a missing file also stops the cursor.
+- **A disk that guests had filled never imported.** 0.2.0 leaves about `wal_size` free, and the data files left exactly that to the file system. Overwrites failed and discards freed nothing, for good.
+  The import may now use 7/8 of it. What guests may use is unchanged. A stale replica's resync on such a disk never ends, so it no longer goes first.
+- **A dead host held the turn for ever if no host could replace it.** It now loses the turn after `replace_delay`, when it would have been replaced. Only a minority can be skipped.
+
+An override command for a sole unconfirmed copy was not added. Starting an empty host under the lost one's name is that override, and needs no store and no new state.
+
 ## Evidence
 
 The commit "Archive sparse directories that lost power under load" has the generator of `tests/data/aged`. Three of its 200 directories are kept.

@@ -36,8 +36,8 @@ pub(crate) fn list_imports(survey: &Survey) -> Vec<ImportReport> {
 pub(crate) fn diagnose_import(import: &ImportReport) -> Option<Problem> {
     let ImportReport { volume, node, state, .. } = import;
     let cause = format!(
-        "the import on {node} has stopped at a block that is unreadable, or that differs from \
-         another replica's"
+        "the import on {node} has stopped at a block that is unreadable or corrupt, or that \
+         differs from another replica's"
     );
     let action = format!(
         "if that lasts, overwrite the block, or run `qvol volume move {volume} --from {node}`"

@@ -60,7 +60,7 @@ pub enum ReplicaRequest {
         token: u64,
         blocks: Range<u64>,
     },
-    /// A member whose import comes later asks for [`ReplicaReply::ImportTurnPassed`].
+    /// A member whose import comes later asks for [`ReplicaReply::ImportTurn`].
     AskImportTurn,
     Repair(Vec<BlockRun>),
     /// Starts a scrub, whose end is answered by [`ReplicaReply::Verified`] if it passes.
@@ -158,8 +158,10 @@ pub enum ReplicaReply {
         token: u64,
         versions: VersionList,
     },
-    /// The replica has imported and compared its blocks, or never will.
-    ImportTurnPassed,
+    /// The turn has passed once the replica has imported and compared its blocks, or never will.
+    ImportTurn {
+        has_passed: bool,
+    },
     /// This replica or `peer` claims to be complete, and has older versions of `blocks` than the other.
     Outdated {
         blocks: Range<u64>,
@@ -258,7 +260,7 @@ impl ReplicaReply {
             self,
             Self::ScanRefused { .. }
                 | Self::Versions { .. }
-                | Self::ImportTurnPassed
+                | Self::ImportTurn { .. }
                 | Self::QueryResult { result: QueryResult::Changes { .. }, .. }
         )
     }

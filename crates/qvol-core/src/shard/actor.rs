@@ -126,8 +126,8 @@ impl<S: Storage> Shard<S> {
                 self.set.confirmer.handle_versions(peer.replica, token, &versions);
                 self.set.importer.handle_versions(token, &versions);
             }
-            Message::FromReplica(peer, ReplicaReply::ImportTurnPassed) => {
-                self.set.importer.handle_passed_turn(&mut self.set.replicas, peer);
+            Message::FromReplica(peer, ReplicaReply::ImportTurn { has_passed }) => {
+                self.set.importer.handle_turn(&mut self.set.replicas, peer, has_passed);
             }
             Message::FromReplica(address, reply) if reply.is_scan() => {
                 self.set.handle_scan_reply(context, address, reply);

@@ -137,11 +137,9 @@ impl<S: Storage> ReplicaSet<S> {
             }
             ReplicaRequest::AskImportTurn => {
                 let replica = self.replicas.get(&address.replica);
-                if replica.is_none_or(|replica| !replica.holds_import_turn(&self.disk)) {
-                    context
-                        .send(from, Message::FromReplica(address, ReplicaReply::ImportTurnPassed));
-                }
-                return;
+                let has_passed = replica.is_none_or(|it| !it.holds_import_turn(&self.disk));
+                let reply = ReplicaReply::ImportTurn { has_passed };
+                return context.send(from, Message::FromReplica(address, reply));
             }
             // It vouches for no block. A confirmation then goes through the controller.
             ReplicaRequest::ListVersions { token, blocks }

@@ -56,6 +56,12 @@ impl SparseSource {
         }
     }
 
+    /// Whether `error` shows that a block file has gone since the start verified it. It may return.
+    pub fn has_lost_file(&self, error: &DiskError) -> bool {
+        matches!(error, DiskError::Missing(FileId::Blocks(_, side))
+            if self.summary.has_block_file[*side as usize])
+    }
+
     /// Returns the mutations that rebuild it, except for the cursor.
     pub fn build_state_image(&self) -> [ReplicaMutation; 3] {
         [

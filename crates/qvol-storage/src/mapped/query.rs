@@ -22,7 +22,7 @@ use super::{
     store::Store,
 };
 use crate::{
-    DiskResult, Response,
+    DiskError, DiskResult, Response,
     import::{accept_table_page, is_sparse_address},
     memory::{
         BlockCache, MAX_CACHED_READ_BLOCKS, MAX_COPIED_BYTES, MAX_PINNED_BYTES, MAX_QUERY_COUNT,
@@ -50,7 +50,7 @@ struct PendingQuery {
     revision: u64,
     /// The data of those of `runs` that were read, with their indexes.
     read_data: Vec<(usize, Bytes)>,
-    /// The blocks for which that data is missing, each with whether the device failed.
+    /// The blocks for which that data is missing, each with whether it may still be intact.
     unread_blocks: BTreeMap<u64, bool>,
     read_count: usize,
     has_failed: bool,
@@ -271,8 +271,14 @@ impl Queries {
                 if let Ok(Some((data, errors))) = result.map(Response::into_data) {
                     let runs = &pending.runs[run_indexes.clone()];
                     let get_block = |index| runs.iter().flat_map(|it| it.blocks.clone()).nth(index);
+                    let replica = store.state.get_healthy_replica(pending.replica);
+                    let source = replica.and_then(|replica| replica.source.as_ref());
+                    let may_be_intact = |error: &DiskError| {
+                        error.is_device_failure()
+                            || source.is_some_and(|it| it.has_lost_file(error))
+                    };
                     pending.unread_blocks.extend(errors.into_iter().filter_map(
-                        |(index, error)| Some((get_block(index)?, error.is_device_failure())),
+                        |(index, error)| Some((get_block(index)?, may_be_intact(&error))),
                     ));
                     let must_copy = data.len() <= MAX_COPIED_BYTES
                         || store.io_arena.get_size_bytes() > MAX_PINNED_BYTES;

@@ -30,6 +30,8 @@ const SPARE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_PUNCHED_REGION_COUNT: u64 = 1024;
 /// A checkpoint embeds at most this many blocks if it can spill the others, which are written only once.
 const MAX_EMBEDDED_BLOCK_COUNT: u64 = 256;
+/// An import leaves this fraction of the WAL's size to the file system, instead of all of it.
+const IMPORT_HEADROOM_DIVISOR: u64 = 8;
 const MAX_GROUP_READ_COUNT: usize = 32;
 const EVICTION_STEP_COUNT: usize = 8;
 
@@ -84,6 +86,8 @@ pub struct Space {
     is_checkpoint_blocked: bool,
     /// A checkpoint covers what the start has replayed.
     has_checkpoint: bool,
+    /// Sparse files exist. A disk that an earlier release has filled has only the headroom to import them.
+    pub is_importing: bool,
 }
 
 impl Space {
@@ -151,7 +155,9 @@ impl Space {
 
     /// Returns how many more blocks an import may copy. It frees as many, so it may use the map's reserve.
     pub fn get_importable_count(&self, allocator: &Allocator) -> u64 {
-        self.get_unallocated_count(allocator).saturating_sub(self.get_required_count())
+        let growable_count = self.get_growable_region_count(self.released_count) * REGION_BLOCKS;
+        (allocator.get_total().block_count + growable_count)
+            .saturating_sub(self.get_required_count())
     }
 
     /// Whether the map has grown into half of its reserve, so that only changes that free space are safe.
@@ -371,13 +377,18 @@ impl Space {
 
     fn get_unallocated_count(&self, allocator: &Allocator) -> u64 {
         allocator.get_total().block_count
-            + self.get_growable_region_count(self.released_count) * REGION_BLOCKS
+            + self.count_free_regions(self.released_count, self.wal_bytes) * REGION_BLOCKS
     }
 
-    /// Counts `punched_count` more regions as free. The rest is left to the directory's small files.
     fn get_growable_region_count(&self, punched_count: u64) -> u64 {
+        let divisor = if self.is_importing { IMPORT_HEADROOM_DIVISOR } else { 1 };
+        self.count_free_regions(punched_count, self.wal_bytes / divisor)
+    }
+
+    /// Counts `punched_count` more regions as free. `headroom_bytes` are left to the directory's small files.
+    fn count_free_regions(&self, punched_count: u64, headroom_bytes: u64) -> u64 {
         let free_bytes = self.file_system_free_bytes + punched_count * REGION_BYTES;
-        free_bytes.saturating_sub(self.wal_bytes) / REGION_BYTES
+        free_bytes.saturating_sub(headroom_bytes) / REGION_BYTES
     }
 
     /// Follows the punch, or the reuse, of `region_count` regions of `punches`. No measurement has

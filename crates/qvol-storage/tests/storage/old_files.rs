@@ -73,6 +73,20 @@ fn missing_or_truncated_file_damages_that_replica() {
 }
 
 #[test]
+fn block_of_a_file_that_vanishes_after_the_start_is_unreadable_until_it_returns() {
+    let sample = Sample::load(0);
+    let (mut harness, (block, file)) = (sample.open(), sample.find_sparse_block(512));
+    harness.checkpoint();
+    let content = harness.get_disk().read_file(file);
+    harness.get_disk_mut().remove_file(file);
+    // The import stops at an unreadable block, and would store a corrupt one for good.
+    assert_eq!(harness.read(FIRST, block..block + 1)[0].content, BlockContent::Unreadable);
+    harness.get_disk_mut().overwrite_bytes(file, 0, &content);
+    harness.import_all();
+    harness.assert_versions(&sample.versions);
+}
+
+#[test]
 fn older_copy_of_a_table_damages_that_replica() {
     let mut sample = Sample::load(0);
     reset_counters(&mut sample.disk, 0..usize::MAX, WRITE_BACK_OFFSET);

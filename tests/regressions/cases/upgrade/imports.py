@@ -1,14 +1,16 @@
 """Sparse directories are imported under load, in turns, on a full disk and across crashes."""
 
+import contextlib
 import os
 import random
+import signal
 import threading
 import time
 
 from harness.blocks import BLOCK_SIZE, MIB, build_block, overwrite_file
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
-from harness.nbd_client import NbdError
+from harness.nbd_client import TRIM, NbdError
 from harness.processes import get_program, run_command, start_thread
 from harness.verdicts import (
     check_promise,
@@ -19,12 +21,15 @@ from harness.verdicts import (
 )
 
 PROGRAMS = {"0_1_0": "QVOL_OLD", "0_2_0": "QVOL_0_2_0"}
+# 63c5d30 wrote the data directories 2 and 3.
+ALL_PROGRAMS = {**PROGRAMS, "63c5d30": "QVOL_63C5D30"}
 
 
 class Guest:
     """Overwrites and reads random blocks through node1, and repeats a request until it is answered."""
 
-    def __init__(self, cluster, mib_count):
+    def __init__(self, cluster, mib_count, discards=False):
+        self.discards = discards
         self.cluster, self.content = cluster, bytearray(os.urandom(mib_count * MIB))
         self.wrong_offsets, self.error_count, self.write_count = [], 0, 0
         with cluster.connect_at_controller() as client:
@@ -52,13 +57,25 @@ class Guest:
             length = rng.choice([1, 1, 2, 40]) * BLOCK_SIZE
             offset = rng.randrange(0, len(self.content) - length, BLOCK_SIZE)
             data = bytes(length) if rng.random() < 0.1 else rng.randbytes(length)
-            self.overwrite(offset, data)
+            if self.discards and rng.random() < 0.05:
+                self.discard(
+                    offset,
+                    min(rng.choice([length, 2 * MIB]), len(self.content) - offset),
+                )
+            else:
+                self.overwrite(offset, data)
             self.verify(rng.randrange(0, len(self.content) - MIB, BLOCK_SIZE), length)
 
     def overwrite(self, offset, data):
         self.run_request(lambda client: client.write(offset, data))
         self.content[offset : offset + len(data)] = data
         self.write_count += 1
+
+    def discard(self, offset, length):
+        self.run_request(
+            lambda client: client.complete_requests([(TRIM, offset, length)])
+        )
+        self.content[offset : offset + length] = bytes(length)
 
     def verify(self, offset, length):
         data = self.run_request(lambda client: client.read(offset, length))
@@ -92,6 +109,14 @@ def list_sparse_files(cluster, *names):
     return [path for it in directories for glob in patterns for path in it.glob(glob)]
 
 
+def sort_by_import_turn(cluster):
+    """Returns the nodes in the order of the ids of their only replicas."""
+    return sorted(
+        cluster.nodes,
+        key=lambda name: next(cluster.nodes[name].data_directory.glob("*.table")).name,
+    )
+
+
 def wait_for_imports(cluster, timeout=90):
     def is_finished():
         files = list_sparse_files(cluster, *cluster.nodes)
@@ -109,13 +134,14 @@ def restart_on_new_version(cluster, *names):
     cluster.start_nodes(*(names or cluster.nodes))
 
 
-@register_case(*PROGRAMS, "0_2_0_mapped", core_count=2)
+@register_case(*ALL_PROGRAMS, "63c5d30_mapped", "0_2_0_mapped", core_count=2)
 def upgrade_under_load(variant):
     """All nodes are killed and upgraded under a guest. One is killed again each second."""
     settings = {"wal_size": "8MiB", "resync_max_rate": "16MiB"}
     if "mapped" in variant:
         settings["storage_layout"] = "mapped"
-    cluster = DevCluster(3, settings, program=PROGRAMS[variant[:5]])
+    program = ALL_PROGRAMS[variant.removesuffix("_mapped")]
+    cluster = DevCluster(3, settings, program=program)
     cluster.create_volume(size="64MiB")
     guest = Guest(cluster, 48)
     time.sleep(3)
@@ -128,6 +154,127 @@ def upgrade_under_load(variant):
     wait_for_imports(cluster)
     assert guest.write_count > old_count + 100, "the guest made no progress"
     guest.stop_and_check()
+
+
+@register_case(*ALL_PROGRAMS, core_count=2, timeout=300)
+def power_losses_under_load(variant):
+    """All hosts lose power under the earlier release, and four times during the imports."""
+    settings = {
+        "wal_size": "8MiB",
+        "resync_min_rate": "8MiB",
+        "resync_max_rate": "8MiB",
+    }
+    cluster = DevCluster(
+        3, settings, "--store etcd", ALL_PROGRAMS[variant], VOLATILE_DISK
+    )
+    cluster.create_volume(size="64MiB")
+    guest, rng = Guest(cluster, 32, discards=True), random.Random(3)
+    cluster.run_cli("dev store kill")
+    cluster.program = get_program()
+    for _ in range(5):
+        expected_count = guest.write_count + 50
+        require_condition(
+            lambda count=expected_count: guest.write_count > count,
+            60,
+            "the guest's writes",
+        )
+        time.sleep(2 * rng.random())
+        # A running node would answer the errors of a disk without power.
+        cluster.signal_nodes(signal.SIGSTOP, *cluster.nodes)
+        for disk in cluster.disks.values():
+            disk.send_command("cut")
+        cluster.kill_nodes(*cluster.nodes)
+        for disk in cluster.disks.values():
+            disk.restore_power()
+        cluster.start_nodes(*cluster.nodes)
+    wait_for_imports(cluster)
+    guest.stop_and_check()
+
+
+@register_case(core_count=2)
+def volumes_change_during_the_imports():
+    """A stale replica catches up, a volume is deleted, and the guest's volume is resized and moved."""
+    settings = {
+        "wal_size": "8MiB",
+        "resync_min_rate": "8MiB",
+        "resync_max_rate": "8MiB",
+    }
+    cluster = DevCluster(4, settings, program="QVOL_0_2_0")
+    cluster.create_volume("other", size="64MiB")
+    cluster.fill_volume("node1", 32, "other")
+    cluster.create_volume(size="64MiB")
+    guest = Guest(cluster, 32, discards=True)
+    time.sleep(2)
+    cluster.kill_nodes("node3")
+    time.sleep(4)
+    restart_on_new_version(cluster)
+    cluster.wait_for_hosts()
+    cluster.retry_cli("volume resize disk --size 128MiB")
+    assert list_sparse_files(cluster, "node2"), "the imports have finished"
+    cluster.retry_cli("volume delete other --force")
+    cluster.retry_cli("volume move disk --from node2 --to node4")
+    wait_for_imports(cluster)
+    guest.stop_event.set()
+    guest.thread.join()
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("node3")
+    for offset in range(0, len(guest.content), MIB):
+        guest.verify(offset, MIB)
+    defects = cluster.search_logs("damaged|stops voting|corrupt")
+    check_promise(
+        not (guest.wrong_offsets or guest.error_count or defects),
+        f"{guest.wrong_offsets=}, {guest.error_count=}, {defects=}",
+    )
+
+
+@register_case()
+def first_host_is_dead():
+    """No spare host can replace it. The others import after `replace_delay`, also with the store down."""
+    cluster = DevCluster(3, {"replace_delay": "5s"}, "--store etcd", "QVOL_0_2_0")
+    cluster.create_volume(size="64MiB")
+    cluster.fill_volume("node1", 8)
+    cluster.write_block("node1")
+    for name in cluster.nodes:
+        cluster.find_block(name)
+    time.sleep(4)
+    cluster.run_cli("dev store kill")
+    first, *others = sort_by_import_turn(cluster)
+    restart_on_new_version(cluster, *others)
+    check_promise(
+        wait_until(lambda: not list_sparse_files(cluster, *others), 40),
+        f"without {first}, status says {cluster.try_cli('status --all').text}",
+    )
+    cluster.start_nodes(first)
+    wait_for_imports(cluster)
+
+
+@register_case("moved", "emptied")
+def block_files_vanish_after_the_start(variant):
+    """On all hosts, before the import reads them. The operator then puts them back."""
+    cluster = DevCluster(3, {"wal_size": "4MiB"}, program="QVOL_0_2_0")
+    cluster.create_volume(size="64MiB")
+    cluster.fill_volume("node1", 64)
+    cluster.write_block("node1", index=16000)
+    time.sleep(4)
+    cluster.stop_nodes(*cluster.nodes)
+    cluster.program, backups = get_program(), {}
+    for name in cluster.nodes:
+        paths = list(cluster.nodes[name].data_directory.glob("*.blocks-?"))
+        contents = {path: path.read_bytes() for path in paths}
+        cluster.start_nodes(name)
+        for path in paths:
+            if variant == "emptied":
+                overwrite_file(path, 0, bytes(len(contents[path])))
+            else:
+                path.unlink()
+        backups.update(contents)
+    time.sleep(15)
+    cluster.stop_nodes(*cluster.nodes)
+    for path, content in backups.items():
+        path.write_bytes(content)
+    cluster.start_nodes(*cluster.nodes)
+    label = cluster.try_read_label("node1", index=16000)
+    check_promise(label == "data", f"with the files back, a read gave {label!r}")
 
 
 @register_case("ext4", "xfs", core_count=2)
@@ -154,6 +301,28 @@ def disks_are_90_percent_full(file_system):
     restart_on_new_version(cluster)
     wait_for_imports(cluster)
     guest.stop_and_check()
+
+
+@register_case(*PROGRAMS, core_count=2)
+def guest_has_filled_the_disks(variant):
+    """The earlier release has refused new data. The import ends, and a discard then makes room."""
+    cluster = DevCluster(
+        3, {"wal_size": "8MiB"}, program=PROGRAMS[variant], disk={"size": 100 * MIB}
+    )
+    cluster.create_volume(size="512MiB")
+    cluster.write_block("node1", index=100_000)
+    with contextlib.suppress(NbdError):
+        cluster.fill_volume("node1", 256)
+    time.sleep(4)
+    restart_on_new_version(cluster)
+    wait_for_imports(cluster)
+    with cluster.connect_client("node1") as client:
+        client.complete_requests([(TRIM, 0, 64 * MIB)])
+    check_promise(
+        wait_until(lambda: cluster.try_write_block("node1") == "done", 30)
+        and cluster.try_read_label("node1", index=100_000) == "data",
+        f"status says {cluster.try_cli('status --all').text}",
+    )
 
 
 @register_case(*PROGRAMS)

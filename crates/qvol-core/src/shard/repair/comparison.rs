@@ -120,6 +120,10 @@ impl VersionList {
         self.complete_index
     }
 
+    pub(crate) fn has_corrupt_block(&self) -> bool {
+        self.digests.iter().any(|(_, (_, digest))| digest.is_corrupt())
+    }
+
     /// `own` is one unconfirmed block.
     pub(crate) fn get_testimony(&self, own: &BlockRun) -> Testimony {
         let block = own.first_block;

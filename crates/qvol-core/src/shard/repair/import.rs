@@ -3,7 +3,11 @@
 //! A volume's replicas take turns, in the order of their ids, and each is compared with another before
 //! the next one starts. So a defect of the import cannot destroy all copies. See `docs/import.md`.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use bytes::Bytes;
 
@@ -35,6 +39,8 @@ const CHUNK_TIME: Duration = Duration::from_millis(4);
 pub(crate) struct ReplicaImport {
     /// The members that have said that they no longer hold the turn.
     finished_peers: BTreeSet<ReplicaId>,
+    /// When each other predecessor got its oldest unanswered request, while the volume had a controller.
+    asked_at: BTreeMap<ReplicaId, Duration>,
     retry_at: Duration,
     /// The last chunk made no progress, for a reason that the next attempt may find again.
     is_blocked: bool,
@@ -147,7 +153,20 @@ impl Replica {
             .filter(|it| it.replica < self.id && !self.import.finished_peers.contains(&it.replica))
     }
 
-    fn plan_import(&self, now: Duration, disk: &Disk<impl Storage>) -> Option<Plan> {
+    /// A member that is silent for `replace_delay` may have no host to replace it, so it loses its turn.
+    /// Only a minority can, so that the last replica still follows one that has passed.
+    fn has_import_turn(&self, context: &Context) -> bool {
+        let is_absent = |member: Member| {
+            let asked_at = self.import.asked_at.get(&member.replica);
+            asked_at.is_some_and(|at| context.now - *at >= context.settings.replace_delay)
+        };
+        self.has_controller(context.now)
+            && self.list_import_predecessors().all(is_absent)
+            && self.record.config.iter().all(|config| config.has_quorum(|it| !is_absent(it)))
+    }
+
+    fn plan_import(&self, context: &Context, disk: &Disk<impl Storage>) -> Option<Plan> {
+        let now = context.now;
         if !self.is_intact() || now < self.import.retry_at {
             return None;
         }
@@ -161,7 +180,7 @@ impl Replica {
             Rank::SpaceIsShort
         } else if progress.blocks.start > 0 {
             Rank::Started
-        } else if self.has_controller(now) && self.list_import_predecessors().next().is_none() {
+        } else if self.has_import_turn(context) {
             Rank::NotStarted
         } else {
             return None;
@@ -229,30 +248,37 @@ impl Importer {
         &mut self,
         context: &mut Context,
         disk: &Disk<impl Storage>,
-        replicas: &Replicas,
+        replicas: &mut Replicas,
     ) {
-        let list_statuses =
-            || replicas.values().filter_map(|it| Some((it, it.get_import_status(disk)?)));
-        self.is_finished = self.is_finished || list_statuses().next().is_none();
+        self.is_finished =
+            self.is_finished || replicas.values().all(|it| it.get_import_status(disk).is_none());
         if self.is_finished {
             return;
         }
-        for (replica, _) in list_statuses().filter(|(_, it)| it.state == ImportState::Waiting) {
+        for replica in replicas.values_mut() {
+            if replica.get_import_status(disk).is_none_or(|it| it.state != ImportState::Waiting) {
+                continue;
+            }
             let ReplicaAddress { volume, epoch, .. } = replica.get_address();
-            for peer in replica.list_import_predecessors() {
+            for peer in Vec::from_iter(replica.list_import_predecessors()) {
                 context.send_to_replica(volume, epoch, peer, ReplicaRequest::AskImportTurn);
+                replica.import.asked_at.entry(peer.replica).or_insert(context.now);
+            }
+            if !replica.has_controller(context.now) {
+                replica.import.asked_at.clear();
             }
         }
     }
 
-    /// Takes a [`crate::ReplicaReply::ImportTurnPassed`] from `peer`.
-    pub fn handle_passed_turn(&mut self, replicas: &mut Replicas, peer: ReplicaAddress) {
+    /// Takes a [`crate::ReplicaReply::ImportTurn`] from `peer`.
+    pub fn handle_turn(&mut self, replicas: &mut Replicas, peer: ReplicaAddress, has_passed: bool) {
         for replica in replicas.values_mut().filter(|it| it.record.volume == peer.volume) {
             if replica.list_import_predecessors().any(|it| it.replica == peer.replica) {
-                replica.import.finished_peers.insert(peer.replica);
+                replica.import.asked_at.remove(&peer.replica);
+                replica.import.finished_peers.extend(has_passed.then_some(peer.replica));
             }
         }
-        self.tick();
+        self.may_have_work |= has_passed && !self.is_finished;
     }
 
     pub fn advance(
@@ -273,7 +299,7 @@ impl Importer {
             return;
         }
         self.may_have_work = false;
-        let plans = replicas.values().filter_map(|it| Some((it.plan_import(now, disk)?, it)));
+        let plans = replicas.values().filter_map(|it| Some((it.plan_import(context, disk)?, it)));
         let Some((Plan { rank, blocks, mut max_bytes }, replica)) =
             plans.min_by_key(|(plan, _)| plan.rank)
         else {
@@ -281,9 +307,11 @@ impl Importer {
         };
         self.is_unthrottled = rank == Rank::SpaceIsShort;
         if !self.is_unthrottled {
-            // A resync restores redundancy, and shares the rate.
+            // A resync restores redundancy, and shares the rate. On a full disk it may never end.
             let mut resyncs = replicas.values().filter_map(|replica| replica.resync.as_ref());
-            if resyncs.any(|resync| resync.get_status(now).is_running) {
+            if resyncs.any(|resync| resync.get_status(now).is_running)
+                && !disk.storage.get_space().is_full
+            {
                 return;
             }
             let allowed_bytes = throttle.get_allowed_bytes(CHUNK_TIME);
@@ -375,7 +403,8 @@ impl Importer {
     }
 }
 
-/// Passes the blocks of `versions` only if a complete peer has the same. Otherwise they are repeated.
+/// Passes the blocks of `versions` only if they are intact, and a complete peer has the same.
+/// Otherwise they are repeated.
 fn finish_comparison(
     context: &mut Context,
     disk: &mut Disk<impl Storage>,
@@ -391,7 +420,8 @@ fn finish_comparison(
         return replica.postpone_import(context, false);
     };
     let differences = versions.find_differences(peer_versions);
-    if !differences.is_empty() {
+    // The peer's copy goes through the same code, so a defect of the import makes both corrupt.
+    if !differences.is_empty() || versions.has_corrupt_block() {
         replica.report_differences(context, *peer, &differences);
         replica.import.failure_count += 1;
         return replica.postpone_import(context, true);

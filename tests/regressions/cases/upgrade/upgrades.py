@@ -1,5 +1,6 @@
 """The upgrade from 0.1.0 loses nothing, also after a crash or with one host left behind."""
 
+import json
 import signal
 import time
 
@@ -140,9 +141,10 @@ def recover_beside_old_reconciler():
     check_promise(
         not is_deleted, f"the last copy of an acknowledged write has {is_deleted=}"
     )
-    report = cluster.query_json(
-        f"volume recover disk --id {old_id} --from {returning_host} --yes", via
-    )
+    cluster.upgrade_nodes(old_host)
+    command = f"volume recover disk --id {old_id} --from {returning_host}"
+    cluster.retry_cli(f"{command} --dry-run", via=via)
+    report = json.loads(cluster.run_cli(f"{command} --yes --json", via).stdout)
     assert cluster.try_read_label(via, report["new_name"]) == "new"
 
 

@@ -21,7 +21,7 @@ But a new cohort is only needed so that a replica's votes do not disqualify an *
 and the new replica is one more member, which the model covers. So a busy disk keeps one cohort for life, and its heartbeats are as small as before. With four intact cohorts a replica joins an idle one.
 That can only cost a rebuild, and only if an old machine that no witness contradicts gets a replica. After 300 such starts a heartbeat has 4 stamps.
 
-The cost: a cohort's late evidence also reaches a member that joined after the rollback. It keeps its vote, as a replica that has continued does. After a restart, its volume gets an incident and a comparison that it did not need.
+The cost: a cohort's late evidence also reaches a member that joined after the rollback. So each replica records the first boot whose stamps apply to it, as in 0.2.0.
 
 **The stamp after a restart.** Saving the node record at each vote would make an acknowledgement dearer.
 
@@ -44,13 +44,24 @@ A record of 64 bytes lies within one sector, so it is as atomic, and 63 fit in o
 | The marker is lost, a start on a snapshot creates a new one, and the snapshot is restored in place again. The alias had covered that | A marker vouches for no directory whose last start precedes it |
 | An evicted cohort's backup meets no stamp | Eviction raises that same bound |
 | A start no longer advances the marker, so a power loss within 2 s of the first vote would hide a backup of any age | A cohort's first stamp of a start is synced before its reply |
-| A replica that keeps its vote after late evidence stays in a contradicted cohort, and every candidate drops its promise | It moves to a new cohort, and that is a vote of the old one. This replaces the second boot that such a start used to record |
+| A replica that keeps its vote after late evidence stays in a contradicted cohort, and every candidate drops its promise | Its first boot moves past that stamp, and its promise leaves out the earlier boots |
+| A damaged WAL has lost a cohort's stamp. One of the current start would let a torn copy disqualify its original | The substitute names the oldest start |
 | A witness drops a superseded stamp while the verdict is not durable | The shard publishes its check only after that sync |
+
+## A spared replica must stay in its cohort
+
+The first version moved a replica that kept its vote after late evidence to a new cohort. A review found that this loses a write. After two reverts, the witness of the first can
+answer before the witness of the second, whose stamp then names a cohort that the replica has left. The replica voted although that witness was up, and a read returned the old block
+(`repeated_reverts.witness_of_earlier_revert_answers_first`). 0.2.0 had a scenario for this order, but its port used an unrelated cohort as the earlier evidence, so it could not fail.
+
+A list of former cohorts would need a bound, and each promise would carry it. A first boot for each replica is one number, which 0.2.0 already stored. Only a replica that this
+process has created still moves, if another copy of the disk has a later start: no rollback can have affected it, and its votes could not raise that stamp.
 
 ## Checks
 
 Eleven rules were each broken in turn, in a temporary build, and `rollback_evidence.rs` failed for every one: positions as a plain counter, a marker that is overwritten, only intact cohorts published,
 a stamp dropped at deletion, no runtime marker, no adoption from witnesses, no bound for a new marker, a start that votes, one cohort for each disk, no sync at the first vote, and no recovered position.
+Two more scenarios fail if a damaged start keeps its recovered position, or if a check is published before its verdict is durable.
 
 Saving one stamp to both markers takes 2.2 to 2.3 µs, against 3.6 to 3.8 µs for the one JSON marker of 0.2.0 (medians of 100,000 alternating saves, 5 runs, the dev profile, on a loaded machine).
 The acknowledgement has the same size, and its witness no longer allocates. A cohort's first vote in a start adds one node record and one sync of the marker.
@@ -64,6 +75,7 @@ The disk's id and each alias become cohorts, so the old markers and witness reco
 
 `/run/qvol-state` under systemd. A node that is run by hand uses `/dev/shm/qvol-UID`: `XDG_RUNTIME_DIR` differs between a login, `sudo` and cron, and a marker that the next start does not find is useless.
 The subdirectory is named after the node and its NBD socket, because tests and `qvol dev` run several nodes of one name on one machine.
+Version 0.2.0 ignores it, so after an undone upgrade it is still there for the next. The volumes have continued by then, so they keep their replicas, and report `state_lost`.
 It does not stand in for a missing state marker: nothing shows that it is complete.
 
 ## A bad sector in the marker

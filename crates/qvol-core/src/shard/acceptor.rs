@@ -338,7 +338,8 @@ impl Replica {
                 .flat_map(|progress| progress.applied.iter().cloned())
                 .collect(),
             tail: disk.storage.get_tail(self.id),
-            cohort_history: disk.record.history.build_cohort_history(self.record.cohort),
+            cohort_history: (disk.record.history)
+                .build_cohort_history(self.record.cohort, self.record.first_boot_number),
             witnessed,
             elapsed_times: self.lease.get_elapsed_times(context),
         };

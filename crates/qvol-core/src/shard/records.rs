@@ -34,8 +34,12 @@ pub(super) struct ReplicaRecord {
     /// Zero up to version 0.2.0.
     #[serde(default)]
     pub cohort: CohortId,
-    /// The last boot that created the replica, or in which it became complete under a new epoch. The
-    /// volume has then continued from whatever that boot recovered.
+    /// A stamp of an earlier boot contradicts nothing: the replica did not exist yet, or has kept its
+    /// vote after that evidence.
+    #[serde(default, alias = "boot_number")]
+    pub first_boot_number: u64,
+    /// The last boot in which the replica became complete under a new epoch. The volume has then
+    /// continued from whatever that boot recovered.
     #[serde(default)]
     pub continued_boot_number: u64,
     /// What the config's count of rollbacks must reach, because this replica went on from one.
@@ -82,7 +86,8 @@ impl ReplicaRecord {
             volume,
             disk: history.get_disk(),
             cohort,
-            continued_boot_number: history.get_boot_number(),
+            first_boot_number: history.get_boot_number(),
+            continued_boot_number: 0,
             rollback_count: 0,
             promised: Epoch::default(),
             config,

@@ -2,9 +2,10 @@
 //!
 //! A and C hold a write that B lacks, and C is rolled back. D and E never witness C.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
-use qvol_core::{HostCall, ReplicaCondition, Reply, VolumeId};
+use qvol_core::{Call, HostCall, ReplicaCondition, Reply, VolumeId};
+use qvol_sim::Damage;
 
 use crate::{
     cluster::*,
@@ -261,10 +262,12 @@ fn late_evidence_against_a_cohort_spares_a_member_that_joined_after_the_rollback
                 cluster.restart(C);
             }
             start_nodes(cluster, &[A]);
-            assert!(!cluster.get_host_status(C).incidents.is_empty());
+            let incidents = cluster.get_host_status(C).incidents;
+            let expected = [cluster.get_config(VOLUME).volume];
+            assert_eq!(Vec::from_iter(incidents.iter().map(|it| it.volume)), expected);
             assert_eq!(get_condition(cluster, member), Some(ReplicaCondition::Intact));
 
-            // It has moved to a cohort that the evidence does not contradict, and which is followed too.
+            // The next rollback still applies to it.
             let client = cluster.add_client(B, volume);
             cluster.cut_power(D);
             let data_disk = cluster.take_snapshot(C).unwrap();
@@ -274,6 +277,101 @@ fn late_evidence_against_a_cohort_spares_a_member_that_joined_after_the_rollback
             assert_ne!(get_condition(cluster, member), Some(ReplicaCondition::Intact));
         });
     }
+}
+
+/// If a spared replica leaves its cohort, the stamp of the second rollback no longer applies to it.
+#[test]
+fn late_evidence_of_one_rollback_does_not_hide_the_next_in_the_same_cohort() {
+    run_divergent_scenario(5, |cluster| {
+        let client = cluster.attach_writer(F);
+        let member = cluster.get_member(C);
+        cluster.create_volumes(16 * 4096, &[vec![A, C, D]]);
+        cluster.wait_for_third_copies();
+        // Only E witnesses a vote that the first rollback takes. No write is lost.
+        let first = cluster.take_snapshot(C).unwrap();
+        let replies = cluster.cut_one_way(Action::Drop, &[C], &[A, B, D]);
+        cluster.write(client, Y);
+        cluster.run_for(from_millis(100));
+        cluster.start_call(E, Call::Host(member.node, HostCall::GetStatus));
+        cluster.run_for(WITNESS_TIME);
+        cluster.cut_power(E);
+        cluster.restore_snapshot(first);
+        cluster.remove_rules(&[replies]);
+        cluster.restart(A);
+        start_nodes(cluster, &[C]);
+        cluster.write(client, Y);
+        cluster.run_for(WITNESS_TIME);
+        assert_eq!(get_condition(cluster, member), Some(ReplicaCondition::Intact));
+
+        // The second takes a write. E answers before D, which has witnessed that write.
+        cluster.cut_power(B);
+        let second = cluster.take_snapshot(C).unwrap();
+        let value = cluster.write(client, X);
+        cluster.run_for(WITNESS_TIME);
+        [A, D].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.restore_snapshot(second);
+        start_nodes(cluster, &[E, C]);
+        assert!(!cluster.get_host_status(C).incidents.is_empty());
+        start_nodes(cluster, &[D]);
+        check_c_does_not_vote(cluster, client, value);
+    });
+}
+
+/// A damaged WAL recovers a position that the original has never reached, and can lack a cohort's stamp.
+#[test]
+fn a_start_on_a_damaged_copy_does_not_disqualify_the_original() {
+    let damaged_count = Cell::new(0);
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let member = cluster.get_member(C);
+        cluster.write_without(&[B], client, X);
+        cluster.partition(&[C], &[A, B, D, E]);
+        cluster.run_for(from_millis(100));
+        let original = cluster.take_snapshot(C).unwrap();
+        cluster.cut_power(C);
+        (0..7).for_each(|_| _ = cluster.damage_directory(C, Damage::WalRot));
+        start_nodes(cluster, &[C]);
+        let is_damaged = get_condition(cluster, member) != Some(ReplicaCondition::Intact);
+        damaged_count.set(damaged_count.get() + u32::from(is_damaged));
+
+        cluster.restore_data_disk(original);
+        start_nodes(cluster, &[C]);
+        assert_eq!(get_condition(cluster, member), Some(ReplicaCondition::Intact));
+    });
+    // Half of the 16 runs are on the model, where all damage counts.
+    assert!(damaged_count.get() > 8, "{damaged_count:?}");
+}
+
+/// If C publishes its check at once, A drops the only stamp that shows the rollback.
+#[test]
+fn a_witness_keeps_its_stamp_until_the_verdict_is_durable() {
+    run_divergent_scenario(5, |cluster| {
+        let other_volume = cluster.create_volumes(16 * 4096, &[vec![A, B, C]])[0];
+        let client = isolate_c(cluster);
+        let member = cluster.get_member(C);
+        let machine = cluster.take_snapshot(C).unwrap();
+        write_and_stop_a(cluster, client);
+        cluster.restore_snapshot(machine);
+        // Only the other volume votes, which supersedes the cohort's stamp.
+        let volume = cluster.get_config(VOLUME).volume;
+        cluster.intercept(Action::Drop, ANY, ANY, move |message| {
+            matches!(message, Message::ToReplica(address, _) if address.volume == volume)
+        });
+        start_nodes(cluster, &[B, C]);
+        let other_client = cluster.add_client(B, other_volume);
+        cluster.write(other_client, X);
+        cluster.run_for(WITNESS_TIME);
+        let before_verdict = cluster.take_snapshot(C).unwrap();
+
+        cluster.set_disk_stalled(C, true);
+        start_nodes(cluster, &[A]);
+        assert_ne!(get_condition(cluster, member), Some(ReplicaCondition::Intact));
+        // As a power loss that undoes all unsynced writes.
+        cluster.restore_snapshot(before_verdict);
+        cluster.set_disk_stalled(C, false);
+        start_nodes(cluster, &[C]);
+        assert_ne!(get_condition(cluster, member), Some(ReplicaCondition::Intact));
+    });
 }
 
 /// Restarts C, and creates a pending replica there before any other has voted.

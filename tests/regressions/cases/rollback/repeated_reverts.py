@@ -47,3 +47,46 @@ def second_revert(variant):
     check_promise(
         label != "old", f"the block that was acknowledged as 'new' is {label!r}"
     )
+
+
+@register_case()
+def witness_of_earlier_revert_answers_first():
+    """node4 is reverted twice. node1 saw only the votes that the first revert took, and node5 the later ones.
+
+    The volumes have continued since the first, so node1's evidence costs no replica.
+    """
+    cluster = DevCluster(5)
+    node = cluster.nodes["node4"]
+    cluster.create_volume(nodes=["node2", "node3", "node4"], size="16MiB")
+    cluster.create_volume("other", ["node1", "node4", "node5"], size="16MiB")
+
+    def lose_writes(witness, write_blocks):
+        cluster.stop_nodes("node4")
+        snapshot = take_snapshot(node.data_directory, node.state_directory)
+        cluster.start_nodes("node4")
+        write_blocks()
+        cluster.write_block(witness, export="other")
+        time.sleep(3)
+        cluster.kill_nodes(*filter(cluster.is_node_running, cluster.nodes))
+        revert_snapshot(snapshot)
+
+    cluster.kill_nodes("node2", "node3", "node5")
+    lose_writes("node1", lambda: None)
+    cluster.start_nodes("node2", "node3", "node4", "node5")
+    cluster.write_block("node2", "old", export="disk")
+    cluster.write_block("node5", export="other")
+    time.sleep(3)
+    cluster.kill_nodes("node3")
+    lose_writes("node5", lambda: cluster.write_block("node2", "new", export="disk"))
+    for names in (["node1", "node4"], ["node5"]):
+        cluster.start_nodes(*names)
+        time.sleep(3)
+    assert "before host node1 showed that" in read_log("node4")
+    cluster.start_nodes("node3")
+    label = cluster.try_read_label("node3", "disk", timeout=10)
+    check_promise(
+        label != "old", f"the block that was acknowledged as 'new' is {label!r}"
+    )
+    cluster.start_nodes("node2")
+    label = cluster.connect_client("node3", "disk", timeout=40).read_label(0)
+    check_promise(label == "new", f"with all hosts up, the block reads as {label!r}")

@@ -69,3 +69,32 @@ def rollback_across_upgrade(variant):
     cluster.start_nodes("node3" if variant == "witness" else "node1")
     label = cluster.connect_client("node3", timeout=40).read_label(0)
     check_promise(label == "new", f"with all hosts up, the block reads as {label!r}")
+
+
+@register_case()
+def second_upgrade_without_reboot():
+    """The upgrade is undone from cold backups of all hosts, which then run version 0.2.0 for a while.
+
+    The runtime markers of the first upgrade are still there at the second.
+    """
+    cluster = Deployment(program="QVOL_0_2_0")
+    old_program, nodes = cluster.program, cluster.nodes.values()
+    cluster.create_volume(size="16MiB")
+    cluster.create_volume("idle", size="16MiB")
+    cluster.write_block("node1", "idle", export="idle")
+    cluster.stop_nodes(*cluster.nodes)
+    snapshot = take_snapshot(
+        *(it.data_directory for it in nodes), *(it.state_directory for it in nodes)
+    )
+    cluster.program = get_program()
+    cluster.start_nodes(*cluster.nodes)
+    cluster.write_block("node1", "undone")
+    cluster.stop_nodes(*cluster.nodes)
+    revert_snapshot(snapshot, reboots=False)
+    cluster.program = old_program
+    cluster.start_nodes(*cluster.nodes)
+    cluster.write_block("node1", "new")
+    time.sleep(3)
+    upgrade_cluster(cluster, *cluster.nodes)
+    labels = [cluster.try_read_label("node1", it, timeout=15) for it in (None, "idle")]
+    check_promise(labels == ["new", "idle"], f"the volumes read as {labels}")

@@ -108,6 +108,13 @@ impl DiskHistory {
         Stamp { cohort, boot_number: boot.number, incarnation: boot.incarnation, position }
     }
 
+    /// Returns a stamp for a cohort whose last vote is unknown. One of the latest boot would disqualify
+    /// the other copies of the disk.
+    pub(crate) fn build_oldest_stamp(&self, cohort: CohortId) -> Stamp {
+        let boot = self.boots.first().expect("a start is recorded before any stamp");
+        Stamp { cohort, boot_number: boot.number, incarnation: boot.incarnation, position: 0 }
+    }
+
     /// Returns `None` at the first start.
     pub(crate) fn get_restart(&self, slot: Slot) -> Option<DiskRestart> {
         let [previous, latest] = self.boots.last_chunk()?;
@@ -115,8 +122,15 @@ impl DiskHistory {
         Some(DiskRestart { slot, boot_number: latest.number, recovered })
     }
 
-    pub(crate) fn build_cohort_history(&self, id: CohortId) -> CohortHistory {
-        CohortHistory { id, first_boot_number: self.first_boot_number, boots: self.boots.clone() }
+    /// Leaves out the boots before `first_boot_number`.
+    pub(crate) fn build_cohort_history(
+        &self,
+        id: CohortId,
+        first_boot_number: u64,
+    ) -> CohortHistory {
+        let first_boot_number = self.first_boot_number.max(first_boot_number);
+        let boots = self.boots.iter().filter(|boot| boot.number >= first_boot_number);
+        CohortHistory { id, first_boot_number, boots: boots.copied().collect() }
     }
 }
 

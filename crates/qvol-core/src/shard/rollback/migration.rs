@@ -3,13 +3,11 @@
 //! Those versions kept evidence under the disk's id, or under an *alias* that a start on a copy had
 //! drawn. Each such id becomes a cohort, so that the old markers and witness records stay valid.
 
-use std::collections::BTreeMap;
-
 use serde::Deserialize;
 
 use super::verdict::find_lost_cohorts;
 use crate::shard::{context::Context, disk::Disk, replicas::Replicas};
-use crate::{CohortId, DiskId, RecordKey, ReplicaCondition, ReplicaId, Stamp, Storage};
+use crate::{CohortId, DiskId, RecordKey, ReplicaCondition, Stamp, Storage};
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -18,34 +16,25 @@ struct LegacyHistory {
     is_aliased: bool,
 }
 
-/// The former fields of a node record or of a replica record.
+/// The former fields of a node record.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct LegacyRecord {
     history: LegacyHistory,
-    boot_number: u64,
 }
 
 pub(super) struct LegacyDisk {
     disk: DiskId,
     history: LegacyHistory,
-    /// The boot that created each replica.
-    boot_numbers: BTreeMap<ReplicaId, u64>,
 }
 
 impl LegacyDisk {
-    /// Must precede the first save of a record, which drops the former fields.
+    /// Must precede the first save of the node record, which drops the former fields.
     pub fn load(disk: &Disk<impl Storage>) -> Self {
-        let (mut history, mut boot_numbers) = (LegacyHistory::default(), BTreeMap::new());
-        for (key, bytes) in disk.storage.list_records() {
-            let decode = || serde_json::from_slice::<LegacyRecord>(&bytes).unwrap_or_default();
-            match key {
-                RecordKey::Node => history = decode().history,
-                RecordKey::Replica(id) => _ = boot_numbers.insert(id, decode().boot_number),
-                _ => {}
-            }
-        }
-        Self { disk: disk.record.history.get_disk(), history, boot_numbers }
+        let stored = disk.storage.list_records().into_iter().find(|it| it.0 == RecordKey::Node);
+        let record = stored.and_then(|(_, bytes)| serde_json::from_slice(&bytes).ok());
+        let LegacyRecord { history } = record.unwrap_or_default();
+        Self { disk: disk.record.history.get_disk(), history }
     }
 
     /// Returns the id under which the last start kept its evidence.
@@ -77,10 +66,9 @@ impl LegacyDisk {
         // A crash can interrupt this loop.
         for replica in replicas.values_mut().filter(|it| it.record.cohort == CohortId::default()) {
             let id = if replica.is_intact() { self.get_published_id() } else { self.disk };
-            let boot_number = self.boot_numbers[&replica.id];
             let record = &mut replica.record;
+            let boot_number = record.first_boot_number;
             record.cohort = CohortId(id.0);
-            record.continued_boot_number = record.continued_boot_number.max(boot_number);
             let other_ids = ids.iter().filter(|id| **id != record.cohort);
             if other_ids.filter_map(|id| lost_cohorts.get(id)).any(|lost| *lost >= boot_number) {
                 let reason = "the disk lacks writes that its marker saw".to_owned();

@@ -117,7 +117,7 @@ pub(crate) fn record_start(
     // A lost WAL batch can have taken a cohort's record, and left those of its replicas.
     for replica in replicas.values() {
         if disk.cohorts.get_stamp(replica.record.cohort).is_none() {
-            let stamp = disk.record.history.build_stamp(replica.record.cohort, 0);
+            let stamp = disk.record.history.build_oldest_stamp(replica.record.cohort);
             disk.cohorts.merge_stamp(stamp, replicas);
         }
     }

@@ -23,10 +23,11 @@ pub(super) fn find_lost_cohorts(
 }
 
 /// Disqualifies each cohort of which the disk lacks one of `stamps`, which `source` has shown.
-/// No voting member is left in such a cohort, so repeated evidence changes nothing.
+/// Repeated evidence changes nothing.
 ///
-/// A replica keeps its vote, in a new cohort, if its volume has already continued from the
-/// rolled-back state. Its removal would restore no write, and the majority that agrees may need it.
+/// A replica keeps its vote if its volume has already continued from the rolled-back state. Its
+/// removal would restore no write, and the majority that agrees may need it. It stays in its cohort,
+/// because another witness may yet show a later rollback.
 pub(super) fn disqualify_lost_cohorts(
     context: &mut Context,
     disk: &mut Disk<impl Storage>,
@@ -35,11 +36,14 @@ pub(super) fn disqualify_lost_cohorts(
     source: &str,
 ) {
     let lost_cohorts = find_lost_cohorts(&disk.record.history, stamps);
-    let mut spared = Vec::new();
+    let mut created = Vec::new();
     for replica in replicas.values_mut().filter(|replica| replica.may_vote_again()) {
         let Some(lost_boot_number) = lost_cohorts.get(&replica.record.cohort) else { continue };
+        if *lost_boot_number < replica.record.first_boot_number {
+            continue;
+        }
         if !replica.doubt.may_be_rolled_back() {
-            spared.push(replica.id);
+            created.push(replica.id);
         } else if replica.record.continued_boot_number > *lost_boot_number {
             let host = context.get_host_name(context.id);
             let description = format!(
@@ -50,14 +54,18 @@ pub(super) fn disqualify_lost_cohorts(
             if let Some(config) = &replica.record.config {
                 replica.record.rollback_count = config.rollbacks.get_count().saturating_add(1);
             }
-            spared.push(replica.id);
+            replica.record.first_boot_number = lost_boot_number + 1;
+            replica.save(disk);
+            disk.verdict_position = disk.storage.request_sync();
+            context.needs_update = true;
         } else {
             let reason = format!("the disk lacks writes that {source} saw");
             replica.set_condition(context, disk, ReplicaCondition::Lost(reason));
             disk.verdict_position = disk.storage.request_sync();
         }
     }
-    for id in spared {
+    // Another copy of the disk has a later start than this one, so no vote here would raise the stamp.
+    for id in created {
         let cohort = disk.get_or_create_cohort(context, replicas);
         let replica = replicas.get_mut(&id).expect("no replica was deleted since the loop above");
         let old_cohort = std::mem::replace(&mut replica.record.cohort, cohort);

@@ -114,34 +114,58 @@ fn an_unreadable_tail_entry_is_restored_without_a_read() {
     }
 }
 
+/// Returns whether the read has waited for `holder`.
+fn check_read_after_wal_damage(
+    cluster: &mut Cluster,
+    damaged: NodeIndex,
+    holder: NodeIndex,
+    defect_count: usize,
+) -> bool {
+    let client = cluster.attach_writer(F);
+    cluster.run_for(from_millis(1100));
+    let appends = cluster.intercept(Action::Drop, ANY, &[C], match_request!(Append { .. }));
+    let value = cluster.write(client, X);
+    [A, B].into_iter().for_each(|node| cluster.cut_power(node));
+    (0..defect_count).for_each(|_| _ = cluster.damage_directory(damaged, Damage::WalRot));
+    cluster.rewind_markers(damaged);
+    cluster.remove_rules(&[appends]);
+    cluster.start_node(damaged);
+
+    let read = cluster.start_read(client, X);
+    cluster.run_for(TIMEOUT);
+    let is_blocked = cluster.get_request(read).outcome.is_none();
+    cluster.start_node(holder);
+    assert_eq!(cluster.finish_read(read), value);
+    scrub_if_corrupt(cluster, damaged);
+    is_blocked
+}
+
 #[test]
 fn a_write_survives_wal_damage_however_late_its_other_holder_is() {
     let blocked_count = Cell::new(0);
     // A is the controller, whose own writes have no witness.
     for (damaged, holder, defect_count) in [(A, B, 1), (B, A, 1), (A, B, 7), (B, A, 7)] {
         run_scenario(|cluster| {
-            let client = cluster.attach_writer(F);
-            cluster.run_for(from_millis(1100));
-            let appends = cluster.intercept(Action::Drop, ANY, &[C], match_request!(Append { .. }));
-            let value = cluster.write(client, X);
-            [A, B].into_iter().for_each(|node| cluster.cut_power(node));
-            (0..defect_count).for_each(|_| _ = cluster.damage_directory(damaged, Damage::WalRot));
-            cluster.rewind_markers(damaged);
-            cluster.remove_rules(&[appends]);
-            cluster.start_node(damaged);
-
-            let read = cluster.start_read(client, X);
-            cluster.run_for(TIMEOUT);
-            let is_blocked = cluster.get_request(read).outcome.is_none();
+            let is_blocked = check_read_after_wal_damage(cluster, damaged, holder, defect_count);
             blocked_count.set(blocked_count.get() + u32::from(is_blocked));
-            cluster.start_node(holder);
-            assert_eq!(cluster.finish_read(read), value);
-            scrub_if_corrupt(cluster, damaged);
         });
     }
     // Half of the 64 runs are on the model, where all damage counts. On the engine, one defect often
     // hits only padding or data, which causes no doubt.
     assert!(blocked_count.get() > 32 + 8, "{blocked_count:?}");
+}
+
+/// The 4 seeds of the scenario above draw too few single defects to lose a batch on the engine.
+#[test]
+fn a_write_survives_one_defect_in_the_engines_wal() {
+    let mut blocked_count = 0;
+    for seed in 0..64 {
+        let options = WorldOptions { seed, storage: StorageKind::Engine, ..build_options() };
+        let cluster = &mut Cluster::new(options, 16 * 4096);
+        let (damaged, holder) = if seed % 2 == 0 { (A, B) } else { (B, A) };
+        blocked_count += u32::from(check_read_after_wal_damage(cluster, damaged, holder, 1));
+    }
+    assert!(blocked_count > 8, "{blocked_count}");
 }
 
 /// No client reads `SCRATCH_BLOCK`, so damage to its data on `node` lasts until a scrub. That would

@@ -20,3 +20,6 @@ One watch in the node (`disk_watch.rs`) replaces three, and blocks the shard wit
 **Cost.** The sparse layout could give up one replica's files. Now one sector that stays unwritable stops all checkpoints, and every replica of the disk is replaced. Drives remap a sector when it is written, so such a drive is failing anyway.
 
 **Tests.** `io_errors` and `mapped_files` in `qvol-storage`, and the regression cases `wal_outages` and `unlinked_files`.
+
+**A punch and a growth sync the data file too.** An independent model-run review found that their failure did not repeat a running write-back, whose own sync then succeeded over dropped writes.
+On the simulated disk, acknowledged blocks were corrupt after the checkpoint. The write-back now starts again (`failed_sync_of_a_punch_at_any_step_of_a_write_back_loses_nothing`).

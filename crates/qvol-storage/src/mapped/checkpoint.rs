@@ -352,10 +352,11 @@ impl Checkpointer {
                 store.leaks.record_checkpoint(self.closed[0].generation);
                 mem::swap(&mut store.tail_addresses, &mut running.tail_addresses);
                 running.pending_frees.holds.append(&mut running.tail_addresses);
-                running
-                    .pending_frees
-                    .holds
-                    .extend(self.closed[0].reservations.addresses.iter().cloned());
+                for addresses in self.closed[0].reservations.addresses.iter() {
+                    // Before their release, after which a new payload may be unwritten at them.
+                    store.unwritten_addresses.remove(addresses.clone());
+                    running.pending_frees.holds.push(addresses.clone());
+                }
                 Stage::Releasing
             }
         }

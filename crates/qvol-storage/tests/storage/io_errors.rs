@@ -305,3 +305,33 @@ fn block_is_not_corrupt_while_the_whole_device_fails_reads_for_some_seconds() {
     let (_, Ok(QueryResult::Blocks(runs))) = harness.results.remove(0) else { panic!("no blocks") };
     assert_eq!((runs[0].version, runs[0].is_corrupt()), (expected, false));
 }
+
+/// A punch ends with a sync of the data file, whose failure can drop the write-back's writes.
+#[test]
+fn failed_sync_of_a_punch_at_any_step_of_a_write_back_loses_nothing() {
+    let options = EngineOptions { min_extent_blocks: u64::MAX, ..EngineOptions::for_simulation() };
+    let mut original = Harness::create(options);
+    original.write(FIRST, 0..64, 1);
+    original.write(FIRST, 64..128, 1);
+    original.checkpoint();
+    original.options.min_extent_blocks = 16;
+    let mut original = original.restart(|_| {});
+    (0..256).for_each(|index| original.write(SECOND, index * 64..(index + 1) * 64, 1));
+    original.delete_replica(SECOND);
+    original.checkpoint();
+    for step_count in 0..40 {
+        let mut harness = Harness::open(original.get_disk().clone(), options);
+        let used_bytes = harness.get_disk().get_used_bytes();
+        harness.run_until(|harness| harness.get_disk().get_used_bytes() < used_bytes);
+        // These fill a generation.
+        harness.write(FIRST, 0..64, 2);
+        harness.write(FIRST, 64..128, 2);
+        (0..step_count).for_each(|_| harness.run_step());
+        harness.get_disk_mut().fail_next_syncs(1);
+        harness.checkpoint();
+        harness.get_disk_mut().fail_next_syncs(0);
+        let mut harness = harness.restart(|_| {});
+        assert_eq!(harness.damaged, [], "after {step_count} steps");
+        [0..64, 64..128].into_iter().for_each(|blocks| harness.assert_data(FIRST, blocks, 2));
+    }
+}

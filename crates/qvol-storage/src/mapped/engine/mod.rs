@@ -16,7 +16,7 @@ use super::{
     leaks::{collect_leaks, is_collecting},
     map::MissingPage,
     placer::{self, Placer},
-    purpose::Purpose,
+    purpose::{Purpose, SpaceIo},
     query::Queries,
     store::Store,
     tails::check_tail_room,
@@ -349,9 +349,6 @@ impl<D: Disk> MappedEngine<D> {
             self.wal.release(point);
             self.reclaimer.record_checkpoint(closed.generation, &closed.extensions);
             self.checkpointed_weight = closed.end_weight;
-            for addresses in closed.reservations.addresses {
-                self.store.unwritten_addresses.remove(addresses);
-            }
             self.store.state.renew_tail_buffers(&closed.state_image, self.placer.get_arena_mut());
             self.credit
                 .start_period(self.checkpointer.has_closed_generation(), self.get_wal_usage());
@@ -439,6 +436,12 @@ impl<D: Disk> MappedEngine<D> {
                     self.checkpointer.finish_io(&mut self.store, io, result);
                 }
                 Purpose::Space(io) => {
+                    // Both end with a sync, whose failure may drop the write-back's unsynced writes.
+                    if matches!(io, SpaceIo::Grow { .. } | SpaceIo::Punch { .. })
+                        && result.as_ref().is_err_and(DiskError::is_device_failure)
+                    {
+                        self.checkpointer.require_retry();
+                    }
                     self.store.space.finish_io(io, result, &mut self.store.allocator)
                 }
                 Purpose::Reclaim => self.reclaimer.finish_step(result),

@@ -23,6 +23,10 @@ No check can find it in time: during the copy, nothing about the file changes.
 The mount options do not show `chattr +j` or fscrypt, which do the same. So the start tries a misaligned read, which only a buffered file accepts, and refuses the directory.
 The check is skipped if the file system has no block for the probe.
 
+**The import's files are not pinned,** because the node has to remove them. An independent model-run review ran `mv` on three pinned directories during an import.
+It took the sparse files, the next read of a table put all three replicas in doubt, and the runbook said to delete what `mv` had produced, which was the only copy.
+Now a sparse file that disappears under the node fails its reads without a verdict and makes the disk unavailable, and the runbook moves it back (`move_during_import`).
+
 **Left.** An unpinned disk can still lose writes to `mv`.
 
 **Tests.** The regression cases `pinned_directories`, `moved_directories`, `unlinked_files` and `file_systems`, and `mapped_files` in `qvol-storage`.

@@ -180,7 +180,8 @@ impl Response {
 pub enum DiskError {
     #[error("no space is left on the file system")]
     NoSpace,
-    /// The operating system is out of file descriptors or memory. The disk is unaffected.
+    /// The operating system is out of file descriptors or memory, or another program has moved a
+    /// sparse file. The disk is unaffected.
     #[error("{0}")]
     Exhausted(String),
     #[error("{0}")]

@@ -1,7 +1,7 @@
 //! The open files of a data directory, and blocking execution of requests on them.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs::File,
     io::{self, ErrorKind, IoSlice},
     ops::Range,
@@ -126,6 +126,10 @@ pub struct Files {
     open_files: Mutex<HashMap<FileId, Arc<OpenFile>>>,
     max_open_count: usize,
     use_count: AtomicU64,
+    /// Those that the start has found, and that the engine has not removed. They cannot be pinned.
+    sparse_files: Mutex<HashSet<FileId>>,
+    /// One of them that a read did not find.
+    moved_sparse_file: Mutex<Option<FileId>>,
 }
 
 impl Files {
@@ -133,17 +137,37 @@ impl Files {
         // The rest is left to connections.
         let max_open_count =
             getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 4);
-        let (open_files, use_count) = Default::default();
-        Self { directory, capacity_limit, open_files, max_open_count, use_count }
+        let (open_files, use_count, sparse_files, moved_sparse_file) = Default::default();
+        Self {
+            directory,
+            capacity_limit,
+            open_files,
+            max_open_count,
+            use_count,
+            sparse_files,
+            moved_sparse_file,
+        }
+    }
+
+    /// From now on, a sparse file among `files` counts as moved if it is missing, and not as damaged.
+    pub fn expect_sparse_files(&self, files: impl Iterator<Item = FileId>) {
+        *lock(&self.sparse_files) = files.filter(|file| file.get_replica().is_some()).collect();
     }
 
     pub fn get_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
         lock(&self.open_files).get(&file).cloned().inspect(|open| self.record_use(open))
     }
 
-    /// Returns an open mapped file whose name no longer leads to it. That takes no I/O while there is
-    /// none, because an open file keeps its dentry in memory.
+    /// Returns an open mapped file whose name no longer leads to it, or a sparse file that a read has
+    /// missed. That takes no I/O while there is none, because an open file keeps its dentry in memory.
     pub fn find_moved_file(&self) -> Option<FileId> {
+        let sparse_file = *lock(&self.moved_sparse_file);
+        if let Some(file) = sparse_file
+            && self.is_expected(file)
+            && self.directory.read_status(file).is_ok_and(|status| status.is_none())
+        {
+            return Some(file);
+        }
         let inodes: Vec<_> = (lock(&self.open_files).iter())
             .filter_map(|(file, open)| file.is_mapped().then_some((*file, open.inode)))
             .collect();
@@ -152,6 +176,10 @@ impl Files {
             status.is_ok_and(|status| status.is_none_or(|status| status.st_ino != inode))
         };
         inodes.into_iter().find(is_moved).map(|(file, _)| file)
+    }
+
+    fn is_expected(&self, file: FileId) -> bool {
+        lock(&self.sparse_files).contains(&file)
     }
 
     fn record_use(&self, open_file: &OpenFile) {
@@ -188,6 +216,11 @@ impl Files {
                 let result = self.open(file, false).and_then(|open| open.read(offset, &mut buffer));
                 return result.map(|()| Response::Data(buffer)).map_err(|error| {
                     match error.kind() {
+                        // The import would store its blocks as corrupt, although the file may return.
+                        ErrorKind::NotFound if self.is_expected(file) => {
+                            *lock(&self.moved_sparse_file) = Some(file);
+                            DiskError::Exhausted(format!("{file} was deleted or moved"))
+                        }
                         ErrorKind::NotFound | ErrorKind::UnexpectedEof => DiskError::Missing(file),
                         _ => convert_error(file, error),
                     }
@@ -305,6 +338,7 @@ impl Files {
     }
 
     fn remove(&self, file: FileId) -> io::Result<()> {
+        lock(&self.sparse_files).remove(&file);
         let open_file = lock(&self.open_files).remove(&file);
         let result = self.directory.remove_file(file);
         // A concurrent request may have opened the file again before the unlink.

@@ -82,7 +82,7 @@ impl FileDisk {
 pub struct FileMonitor(Weak<Files>);
 
 impl FileMonitor {
-    /// Returns an open mapped file that was deleted, replaced or moved. Writes to it still succeed.
+    /// Returns a file that was deleted, replaced or moved. Writes to an open one still succeed.
     pub fn find_moved_file(&self) -> Option<FileId> {
         self.0.upgrade()?.find_moved_file()
     }
@@ -165,6 +165,7 @@ impl Disk for FileDisk {
         for (file, _) in lengths.iter().filter(|(file, _)| file.is_mapped()) {
             self.files.open(*file, false).map_err(|error| convert_error(file, error))?;
         }
+        self.files.expect_sparse_files(lengths.iter().map(|(file, _)| *file));
         Ok(lengths)
     }
 

@@ -4,7 +4,7 @@ import time
 
 from harness.blocks import MIB
 from harness.dev_cluster import DevCluster
-from harness.processes import run_command
+from harness.processes import get_program, run_command
 from harness.routed_cluster import RoutedCluster
 from harness.systemd_host import SystemdHost
 from harness.verdicts import check_promise, register_case, wait_until
@@ -97,3 +97,63 @@ def packaged_unit_pins_disk():
     )
     cluster.wait_for_hosts(4)
     check_pinned()
+
+
+@register_case()
+def packaged_unit_pins_upgraded_disk():
+    """As after 0.2.0, the start has to create the subdirectory first."""
+    host = SystemdHost(RoutedCluster())
+    host.join_cluster()
+    host.run_shell(
+        "systemctl stop qvol.socket qvol qvol-pin && qvol unpin && cd /var/lib/qvol"
+        " && find mapped -type f -empty -delete && mv mapped/* . && rmdir mapped"
+        " && echo 'qvol data directory, format version 7' > format && systemctl start qvol"
+    )
+    command = "touch /var/lib/qvol/mapped/new && rm /var/lib/qvol/mapped/new"
+    is_pinned = wait_until(
+        lambda: "not permitted" in host.run_shell(command, check=False), 20
+    )
+    check_promise(is_pinned, host.run_shell("journalctl -o cat -u qvol-pin"))
+
+
+@register_case()
+def move_during_import():
+    """`mv` takes the files that are not imported yet, which are not pinned. The runbook puts them back."""
+    settings = {"resync_min_rate": "1MiB", "resync_max_rate": "1MiB"}
+    cluster = DevCluster(3, settings, program="QVOL_0_2_0")
+    names = ("first", "second")
+    for name in names:
+        cluster.create_volume(name)
+        cluster.write_block("node1", name, export=name, index=BLOCK_INDEX)
+        cluster.fill_volume("node1", 32, export=name)
+    time.sleep(5)
+    cluster.stop_nodes(*cluster.nodes)
+    cluster.program = get_program()
+    cluster.start_nodes(*cluster.nodes)
+    cluster.wait_for_hosts()
+    cluster.pin_disks()
+    target = cluster.directory / "target"
+    target.mkdir()
+    run_command("mount", "-t", "tmpfs", "tmpfs", target)
+    for name, node in cluster.nodes.items():
+        result = run_command("mv", node.data_directory, target / name, check=False)
+        assert "not permitted" in result.text, result.text
+        assert any((target / name).glob("*.table")), "the import has ended"
+
+    def read_labels(timeout):
+        return [
+            cluster.try_read_label("node1", name, timeout=timeout, index=BLOCK_INDEX)
+            for name in names
+        ]
+
+    first_labels = read_labels(3)
+    cluster.stop_nodes(*cluster.nodes)
+    for name, node in cluster.nodes.items():
+        paths = [it for it in (target / name).iterdir() if it.name != "mapped"]
+        run_command("mv", *paths, node.data_directory)
+    run_command("umount", target)
+    cluster.start_nodes(*cluster.nodes)
+    labels, defects = read_labels(10), cluster.search_logs("damaged|corrupt")
+    check_promise(
+        labels == list(names) and not defects, f"{first_labels=}, {labels=}, {defects=}"
+    )

@@ -6,4 +6,6 @@
 
 **Fix.** The pending staged data has its own limit, which a staged write of 20 ms halves. The ratio is within 10% of 3.
 
-**Also changed.** `light_guests_are_isolated_while_a_host_fails_and_resyncs` measures for 2.5 s instead of 1.5 s after the host's return, because the controller first waits 1 s for the lost entries. Its limits are unchanged. That change still needs an independent check.
+**Also changed.** `light_guests_are_isolated_while_a_host_fails_and_resyncs` took 4 MiB of resync within 1.5 s as its proof that a resync ran. That amount depends on how much the guests overwrite first.
+On three seeds, the sparse layout had copied 11 to 22 MiB by then, and the mapped one 3 to 4 MiB. Both had finished all but one or two of their resyncs (6 or 7 of 7 or 8, against 5 of 6), and the mapped one slowed the large writers less.
+The test now checks the latencies and the finished resyncs at 1.5 s, and the latencies and the 4 MiB at 2.5 s. A single longer period would dilute the p99.

@@ -233,8 +233,12 @@ fn light_guests_are_isolated_while_a_host_fails_and_resyncs() {
     neighbors.cluster.cut_power(C);
     neighbors.run_for(SECOND / 2);
     neighbors.cluster.start_node(C);
-    // A controller that has not noticed the outage waits 1 s for the lost entries, before any resync.
-    let end = neighbors.run_for(SECOND * 5 / 2).end;
+    // The large writers overwrite most of what C has missed, so their resyncs copy little.
+    let end = neighbors.run_for(SECOND * 3 / 2).end;
+    neighbors.check_light_guests(&(start..end));
+    assert!(neighbors.cluster.get_counters(C).resyncs_completed >= 2);
+    // The other controllers skip C only after `failure_timeout`, and their resyncs follow that.
+    let end = neighbors.run_for(SECOND).end;
     neighbors.check_light_guests(&(start..end));
     assert!(neighbors.cluster.get_counters(C).resync_bytes_received > 4 * MIB);
 }

@@ -371,6 +371,17 @@ fn checkpoint_with_long_tails_takes_the_space_of_spare_regions() {
 
 #[test]
 fn checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system() {
+    check_long_tails_on_filled_file_system(true);
+}
+
+/// An expected failure: the tails grow faster than the data files. See `journal/spilled-tails.md`.
+#[test]
+#[should_panic(expected = "the checkpoint waits for space")]
+fn checkpoint_with_tails_beyond_the_credit_fits_after_another_program_fills_the_file_system() {
+    check_long_tails_on_filled_file_system(false);
+}
+
+fn check_long_tails_on_filled_file_system(waits_for_credit: bool) {
     let options = EngineOptions { min_extent_blocks: u64::MAX, ..EngineOptions::for_simulation() };
     let mut harness = Harness::create(options);
     harness.write(FIRST, 0..1, 1);
@@ -379,9 +390,10 @@ fn checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system()
     for replica in (10..14).map(qvol_core::ReplicaId) {
         harness.create_replica(replica).unwrap();
         for index in 1..=12 {
-            // As a shard does.
-            harness.request_sync();
-            harness.run_until(Harness::has_credit);
+            if waits_for_credit {
+                harness.request_sync();
+                harness.run_until(Harness::has_credit);
+            }
             harness.append_entry(replica, build_entry(index, build_write(0..64, index))).unwrap();
         }
     }
@@ -389,7 +401,14 @@ fn checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system()
     harness.get_disk_mut().set_capacity(used_bytes);
     harness.request_sync();
     harness.run_for(Duration::from_secs(30));
-    assert!(harness.get_backlog_bytes() == 0, "the checkpoint waits for space");
+    let backlog_bytes = harness.get_backlog_bytes();
+    // The wait, if any, ends with the shortage and loses nothing.
+    harness.get_disk_mut().set_capacity(used_bytes + 64 * MIB);
+    harness.checkpoint();
+    let harness = harness.restart(|_| {});
+    let tail = Vec::from_iter((1..=12).map(|index| build_entry(index, build_write(0..64, index))));
+    assert!((10..14).all(|id| harness.get_tail(ReplicaId(id)) == tail));
+    assert!(backlog_bytes == 0, "the checkpoint waits for space");
 }
 
 #[test]

@@ -12,7 +12,7 @@ from harness.blocks import BLOCK_SIZE, MIB, build_block
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
 from harness.guest import Guest
-from harness.nbd_client import READ, WRITE, NbdClient
+from harness.nbd_client import READ, TRIM, WRITE, NbdClient
 from harness.processes import get_program, run_command
 from harness.verdicts import check_promise, log_message, register_case
 
@@ -157,8 +157,10 @@ def rebuilds_from_slow_disks():
     for index in range(16):
         cluster.create_volume(f"disk{index}", size="16MiB")
         with cluster.connect_client("node1", f"disk{index}") as client:
+            # Blocks that were written one by one would be adjacent on the disk, and share one read.
+            client.write(0, b"".join(build_block("data", it) for it in range(2048)))
             client.complete_requests(
-                (WRITE, it * BLOCK_SIZE, build_block("data", it))
+                (TRIM, (it + 1) * BLOCK_SIZE, 3 * BLOCK_SIZE)
                 for it in range(0, 2048, 4)
             )
     time.sleep(4)
@@ -186,6 +188,7 @@ def rebuilds_from_slow_disks():
     sent_bytes, accepted_bytes = (
         last - first for last, first in zip(count_bytes(), first_counts)
     )
+    log_message(f"in 10 s, {sent_bytes=} and {accepted_bytes=}")
     assert sent_bytes, "no resync ran"
     check_promise(
         accepted_bytes >= sent_bytes / 10,

@@ -4,11 +4,26 @@ import time
 
 from harness.blocks import MIB
 from harness.dev_cluster import DevCluster
+from harness.mapped_files import read_maps
 from harness.nbd_client import WRITE
 from harness.processes import run_command
-from harness.verdicts import BugShown, check_promise, register_case
+from harness.verdicts import BugShown, check_promise, register_case, require_condition
 
 BLOCK_INDEX = 100_000
+
+
+def wait_for_checkpoints(cluster):
+    """Writes a last block, and waits until each node's checkpoint has it."""
+    index = BLOCK_INDEX + 1000
+    cluster.write_block("node1", "last", index=index)
+
+    def has_block(node):
+        maps = read_maps(node.data_directory)
+        return any(run.first_block == index for it in maps for run in it.runs)
+
+    require_condition(
+        lambda: all(map(has_block, cluster.nodes.values())), 30, "the checkpoints"
+    )
 
 
 def check_documented_repair(pattern, delay_seconds, is_pinned=False):
@@ -21,7 +36,7 @@ def check_documented_repair(pattern, delay_seconds, is_pinned=False):
         cluster.write_block("node1", label, index=BLOCK_INDEX)
         cluster.fill_volume("node1", 40)
     # The write-backs must end before the move.
-    time.sleep(3)
+    wait_for_checkpoints(cluster)
     target = cluster.directory / "target"
     target.mkdir()
     run_command("mount", "-t", "tmpfs", "tmpfs", target)

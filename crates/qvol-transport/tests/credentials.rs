@@ -69,15 +69,17 @@ fn nbd_server_never_requests_a_key_update() {
 }
 
 #[test]
-fn admin_api_admits_only_admins_and_hosts_of_its_cluster() {
+fn admin_api_admits_only_its_clusters_roles_that_read_status() {
     let (authority, directory) = create_authority();
     let issue_role =
         |authority, role: Role| issue(authority, role, "x", &directory.path().join("x"));
     let server = issue_role(&authority, Role::Host).build_admin_server_config();
     run_handshake(&issue_role(&authority, Role::Admin), server.clone()).unwrap();
     run_handshake(&issue_role(&authority, Role::Host), server.clone()).unwrap();
-    let error = run_handshake(&issue_role(&authority, Role::Frontend), server.clone()).unwrap_err();
-    assert!(error.to_string().contains("the peer is frontend \"x\""), "{error}");
+    run_handshake(&issue_role(&authority, Role::Frontend), server.clone()).unwrap();
+    let error =
+        run_handshake(&issue_role(&authority, Role::NbdClient), server.clone()).unwrap_err();
+    assert!(error.to_string().contains("the peer is nbd-client \"x\""), "{error}");
 
     let (foreign, _foreign_directory) = create_authority();
     let error = run_handshake(&issue_role(&foreign, Role::Admin), server).unwrap_err();

@@ -77,8 +77,13 @@ fn admin_api_admits_only_its_clusters_roles_that_read_status() {
     run_handshake(&issue_role(&authority, Role::Admin), server.clone()).unwrap();
     run_handshake(&issue_role(&authority, Role::Host), server.clone()).unwrap();
     run_handshake(&issue_role(&authority, Role::Frontend), server.clone()).unwrap();
-    let error =
-        run_handshake(&issue_role(&authority, Role::NbdClient), server.clone()).unwrap_err();
+    // An NBD client's files have the names that QEMU expects.
+    let path = directory.path().join("nbd");
+    authority.issue(Role::NbdClient, "x", &[], &path).unwrap();
+    for name in ["cert.pem", "key.pem"] {
+        fs::rename(path.join(format!("client-{name}")), path.join(name)).unwrap();
+    }
+    let error = run_handshake(&Credentials::load(&path).unwrap(), server.clone()).unwrap_err();
     assert!(error.to_string().contains("the peer is nbd-client \"x\""), "{error}");
 
     let (foreign, _foreign_directory) = create_authority();

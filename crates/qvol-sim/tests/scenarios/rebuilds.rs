@@ -69,6 +69,43 @@ fn an_absence_and_its_reported_age_outlive_the_controller() {
     }
 }
 
+/// Leaves C with a resync of 32 s, after an outage of 15 s.
+fn start_long_resync() -> Cluster {
+    let mut cluster = start_cluster(8 * MIB, MIB / 4);
+    let client = cluster.attach_writer(A);
+    cluster.crash(C);
+    fill_volume(&mut cluster, client, 8 * MIB);
+    cluster.run_for(SECOND * 15);
+    cluster.start_node(C);
+    cluster
+}
+
+#[test]
+fn a_member_that_fails_again_during_its_resync_is_replaced() {
+    let mut cluster = start_long_resync();
+    cluster.run_for(SECOND * 13);
+    assert!(cluster.is_stale(C));
+    let age = cluster.get_volume_status(A, VOLUME).unwrap().state_age;
+    assert!(age > SECOND * 26, "{age:?}");
+    cluster.crash(C);
+    cluster.run_for(SECOND * 2);
+    assert_eq!(count_replacements(&mut cluster), 1);
+    cluster.run_until(SECOND * 60, |world| world.get_config(VOLUME).learners.is_empty());
+    cluster.wait_for_voters(&[A, B, D]);
+}
+
+#[test]
+fn an_uninterrupted_resync_may_outlast_replace_delay_and_ends_the_absence() {
+    let mut cluster = start_long_resync();
+    cluster.run_for(REPLACE_DELAY);
+    assert!(cluster.is_stale(C));
+    cluster.run_for(SECOND * 30);
+    assert!(!cluster.is_stale(C));
+    cluster.crash(C);
+    cluster.run_for(SECOND * 15);
+    assert_eq!(count_replacements(&mut cluster), 0);
+}
+
 #[test]
 fn an_absence_outlives_restarts_of_the_other_members_in_turn() {
     let mut cluster = start_cluster(MIB, 16 * MIB);

@@ -8,8 +8,8 @@ use crate::{
     timing::STARTUP_GRACE,
 };
 
-/// A member must be well for this long to end an unhealthy period, or a flapping one is never
-/// replaced. Nothing is replaced sooner, even if that is urgent.
+/// An absence ends once the member has answered for this long and is complete, or a flapping one is
+/// never replaced. Nothing is replaced sooner, even if that is urgent.
 const MAX_RECOVERY_TIME: Duration = Duration::from_secs(10);
 
 /// The first and the latest time at which a condition held. It may have paused in between.
@@ -35,7 +35,7 @@ impl Period {
         if holds {
             period.get_or_insert(Self::new(Duration::ZERO, now)).seen_at = now;
         }
-        period.take_if(|period| now > period.seen_at + max_pause);
+        period.take_if(|period| now > period.seen_at.saturating_add(max_pause));
     }
 
     fn lasts(period: Option<Self>, length: Duration) -> bool {
@@ -45,7 +45,7 @@ impl Period {
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 struct Absence {
-    /// Of being unreachable, full or skipped.
+    /// Of being unreachable, full or skipped. A resync neither ends nor extends it.
     period: Option<Period>,
     /// How often the member has answered again in that period.
     return_count: u32,
@@ -64,6 +64,10 @@ pub(super) struct Absences {
 
 fn is_unhealthy(context: &Context, follower: &Follower) -> bool {
     !follower.is_reachable(context) || follower.is_full() || !follower.is_following()
+}
+
+fn get_recovery_time(context: &Context) -> Duration {
+    MAX_RECOVERY_TIME.min(context.settings.replace_delay / 2)
 }
 
 /// Whether the member's writes are slow for a guest, and those of another member are not. If all
@@ -117,18 +121,18 @@ impl Absences {
         group.get_followers().iter().filter_map(to_elapsed).collect()
     }
 
-    /// Returns the longest absence of a member that is not complete now.
+    /// Returns the longest absence of a member that is not complete now, including its resync.
     pub fn get_max_length(&self, context: &Context, group: &Group) -> Duration {
         let incomplete = group.get_followers().iter().filter(|it| !it.is_complete(context));
         incomplete
-            .map(|it| Period::get_length(self.get_absence(it).period))
+            .filter_map(|it| self.get_absence(it).period)
+            .map(|it| Period::get_length(Some(it)).saturating_add(context.get_elapsed(it.seen_at)))
             .max()
             .unwrap_or_default()
     }
 
     pub fn update(&mut self, context: &Context, group: &Group) {
         let (now, followers) = (context.now, group.get_followers());
-        let recovery_time = MAX_RECOVERY_TIME.min(context.settings.replace_delay / 2);
         self.members.retain(|member, _| group.find_index(*member).is_some());
         for follower in followers {
             let absence = self.members.entry(follower.get_member()).or_default();
@@ -138,7 +142,11 @@ impl Absences {
             let is_awaited = is_unheard
                 && !Period::lasts(absence.silent_period, context.settings.failure_timeout);
             let is_absent = !is_awaited && is_unhealthy(context, follower);
-            Period::update(&mut absence.period, is_absent, now, recovery_time);
+            let max_pause = match follower.is_complete(context) {
+                true => get_recovery_time(context),
+                false => Duration::MAX,
+            };
+            Period::update(&mut absence.period, is_absent, now, max_pause);
             // A learner whose copy advances is of use, however often it is skipped.
             if let Some(count) = follower.get_report().map(|report| report.resync_chunk_count)
                 && absence.resync_chunk_count.replace(count).is_some_and(|old| old != count)
@@ -167,9 +175,16 @@ impl Absences {
         self.members.get(&follower.get_member()).copied().unwrap_or_default()
     }
 
+    /// Returns the member's absence, unless it has resynced without interruption for the recovery time.
+    fn find_recent_period(&self, context: &Context, follower: &Follower) -> Option<Period> {
+        let period = self.get_absence(follower).period;
+        period.filter(|it| context.get_elapsed(it.seen_at) <= get_recovery_time(context))
+    }
+
     /// Whether the member has been mostly of no use for `delay`, and is not complete now.
     pub fn is_absent(&self, context: &Context, follower: &Follower, delay: Duration) -> bool {
-        Period::lasts(self.get_absence(follower).period, delay) && !follower.is_complete(context)
+        Period::lasts(self.find_recent_period(context, follower), delay)
+            && !follower.is_complete(context)
     }
 
     /// Returns a member to replace, and why. One that seldom answers is replaced as a dead one is:
@@ -208,7 +223,8 @@ impl Absences {
 
     /// Whether the member is alive, and answers only now and then or much later than the others.
     pub fn is_slow(&self, context: &Context, follower: &Follower) -> bool {
-        let Absence { period, return_count, slow_period, .. } = self.get_absence(follower);
+        let Absence { return_count, slow_period, .. } = self.get_absence(follower);
+        let period = self.find_recent_period(context, follower);
         // It is dead once its silence is twice as long as its usual one.
         let is_intermittent = |(period, heard_at): (Period, Duration)| {
             let cycle = heard_at.saturating_sub(period.started_at) / return_count;

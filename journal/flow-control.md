@@ -87,6 +87,7 @@ With 45 volumes on links of 12 MiB/s, a volume's turn comes every second. Fixed 
 skipped after 1 s: 12 takeovers and 34 skips in 12 s, simulated. The measured write latency in the skip's timeout left 7 takeovers, and in both, none.
 
 A member behind a slow link that acknowledges steadily now sets the volume's rate. The old rule skipped it, unless other volumes shared the link.
+[A later rule](slow-members.md) skips it again.
 
 ## A slow majority
 

@@ -1,6 +1,6 @@
 //! What the roles of a gateway share: time, randomness, the outbox and the hints about other nodes.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, collections::VecDeque, sync::Arc, time::Duration};
 
 use crate::{
     Channel, Counters, Endpoint, Epoch, Event, Incarnation, IncidentKind, MachineId, Member,
@@ -47,8 +47,8 @@ pub(crate) struct Context {
     pub latencies: PeerLatencies,
     pub path_faults: Arc<[PathFault]>,
     pub deadlines: DeadlineQueue<Timer>,
-    /// The controllers that hold entries for a member without credit, as of the last slow tick.
-    pub buffering_volume_count: usize,
+    /// The volumes whose controller has held entries for a member without credit since the last slow tick.
+    pub buffering_volumes: BTreeSet<VolumeId>,
     /// The start and the end of each write since the last tick, for the resync throttles of the shards.
     pub commit_times: Vec<[Duration; 2]>,
     /// The process started with replicas on its disks.
@@ -89,7 +89,7 @@ impl Context {
             routes: Routes::default(),
             peers: Peers::default(),
             path_faults: Arc::default(),
-            buffering_volume_count: 0,
+            buffering_volumes: BTreeSet::new(),
             commit_times: Vec::new(),
             is_restarted: false,
             is_stopping: false,

@@ -12,7 +12,6 @@ use crate::{
     context::Timer,
     flow::SchedulingDelay,
     gateway::candidate::Candidate,
-    gateway::controller::Controller,
     timing::{IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK, get_tick_interval},
 };
 
@@ -53,8 +52,9 @@ impl Gateway {
         self.update_shards(false);
         let context = &mut self.context;
         self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));
-        context.buffering_volume_count =
-            self.controllers.values().filter(|it| Controller::is_buffering(it)).count();
+        context
+            .buffering_volumes
+            .retain(|volume| self.controllers.get(volume).is_some_and(|it| it.is_buffering()));
         self.controllers.retain(|_, controller| {
             if is_lease_due || !controller.is_idle() {
                 controller.tick(context);

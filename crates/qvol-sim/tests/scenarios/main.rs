@@ -7,6 +7,7 @@
 mod cluster;
 mod absent_clients;
 mod backpressure;
+mod bottlenecks;
 mod commands;
 mod departures;
 mod divergence;

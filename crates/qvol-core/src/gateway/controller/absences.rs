@@ -50,7 +50,7 @@ struct Absence {
     /// How often the member has answered again in that period.
     return_count: u32,
     is_unreachable: bool,
-    /// Of answering, and storing entries much later than another member.
+    /// Of answering, and being skipped or storing entries much later than another member.
     slow_period: Option<Period>,
     /// Of silence, until the member's first reply to this controller.
     silent_period: Option<Period>,
@@ -161,7 +161,8 @@ impl Absences {
             if absence.period.is_none() {
                 absence.return_count = 0;
             }
-            let is_slow = has_slow_writes(context, group, follower);
+            let is_skipped = follower.is_reachable(context) && !follower.is_following();
+            let is_slow = is_skipped || has_slow_writes(context, group, follower);
             Period::update(
                 &mut absence.slow_period,
                 is_slow,

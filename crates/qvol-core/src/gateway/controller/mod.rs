@@ -493,14 +493,20 @@ impl Controller {
         if self.is_busy() {
             self.activity.record(&mut self.replication, context.now);
         }
+        if self.is_buffering() {
+            context.buffering_volumes.insert(self.get_config().volume);
+        }
         let is_blocked = self.writes.has_queued() && !self.replication.can_append(context);
         let mut write_deadline = self.replication.run_timers(context);
+        let queued_at = is_blocked.then(|| self.writes.find_first_queued_time()).flatten();
+        let bottleneck_deadline = self.replication.relieve_bottleneck(context, queued_at);
         if is_blocked && self.replication.can_append(context) {
             write_deadline = Some(context.now);
         }
         let deadlines = [
             read_deadline,
             write_deadline,
+            bottleneck_deadline,
             self.confirmations.get_deadline(),
             self.limiter.get_deadline(),
         ];

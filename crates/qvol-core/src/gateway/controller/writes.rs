@@ -1,6 +1,9 @@
 //! Admits the writer's requests: each at most once per epoch, and never below its watermark.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use rangemap::RangeSet;
 
@@ -61,6 +64,14 @@ fn is_valid_write(config: &VolumeConfig, write: &Write) -> bool {
 impl Writes {
     pub fn has_queued(&self) -> bool {
         !self.queued.is_empty()
+    }
+
+    /// Returns when the first write that waits for an index arrived.
+    pub fn find_first_queued_time(&self) -> Option<Duration> {
+        match self.results.get(&self.queued.front()?.0)? {
+            WriteState::Pending(receipt) => Some(receipt.received_at),
+            WriteState::Finished(_) => None,
+        }
     }
 
     pub fn is_pending(&self, group: &Group, session: SessionId, number: u64) -> bool {

@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use rangemap::RangeSet;
 
-use super::send_window::SendWindow;
+use super::send_window::{SendWindow, get_buffer_limit};
 use crate::{
     ConfigVersion, LogIndex, Member, MemberState, ReplicaReply, ReplicaReport,
     context::Context,
@@ -219,6 +219,12 @@ impl Follower {
     /// Whether entries wait for the member's credit.
     pub fn is_buffering(&self) -> bool {
         self.window.is_buffering()
+    }
+
+    /// Whether the volume's writes wait for room in the member's buffer.
+    pub(super) fn is_blocking(&self, context: &Context) -> bool {
+        self.is_following()
+            && self.window.is_blocking(get_buffer_limit(context.buffering_volumes.len()))
     }
 
     /// Returns when writes stop waiting for a silent member and fill its buffer instead, and from

@@ -1,5 +1,6 @@
 //! Appends entries and configs, sends them to the members, and commits them in order.
 
+mod bottleneck;
 mod deferral;
 mod follower;
 mod group;
@@ -11,6 +12,7 @@ pub(super) mod tests;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use self::{
+    bottleneck::{BottleneckDetector, Hold},
     deferral::Deferral,
     follower::SKIP_DURATION,
     log::{Log, PendingEntry},
@@ -54,6 +56,7 @@ pub(super) struct Replication {
     /// The last index of earlier epochs. Nothing is served until it is committed.
     cut: LogIndex,
     deferral: Deferral,
+    bottleneck: BottleneckDetector,
     /// When a quorum last had the first uncommitted entry, durable or waiting for its turn.
     queued_at: Duration,
     /// The last entry that has waited for `MAX_COMMIT_DELAY`.
@@ -77,6 +80,7 @@ impl Replication {
             log: Log::new(commit_index, context.now),
             cut: commit_index + recovered.len() as u64,
             deferral: Deferral::default(),
+            bottleneck: BottleneckDetector::default(),
             queued_at: Duration::ZERO,
             stuck_index: 0,
             is_deposed: false,
@@ -132,12 +136,8 @@ impl Replication {
 
     /// Whether a quorum has credit for another entry, and every other member room in its buffer.
     pub fn can_append(&self, context: &Context) -> bool {
-        let limit_bytes = get_buffer_limit(context.buffering_volume_count);
-        let is_blocking = |follower: &Follower| {
-            follower.is_following() && follower.window.is_blocking(limit_bytes)
-        };
         self.log.has_room()
-            && !self.group.get_followers().iter().any(is_blocking)
+            && !self.group.get_followers().iter().any(|it| it.is_blocking(context))
             && self.group.has_quorum(|follower| follower.window.has_credit())
     }
 
@@ -548,8 +548,56 @@ impl Replication {
         deadline
     }
 
+    /// Lets a member that is the bottleneck fall behind, and skips it if it has used its buffer.
+    /// `queued_at` is the arrival of the first write without an index. Returns when to call again.
+    pub fn relieve_bottleneck(
+        &mut self,
+        context: &mut Context,
+        queued_at: Option<Duration>,
+    ) -> Option<Duration> {
+        let hold = queued_at.and_then(|queued_at| self.find_hold(context, queued_at));
+        let deadline =
+            self.bottleneck.update(context.now, hold, context.buffering_volumes.len())?;
+        if deadline > context.now {
+            return Some(deadline);
+        }
+        let limit_bytes = get_buffer_limit(context.buffering_volumes.len());
+        for index in 0..self.group.get_followers().len() {
+            let follower = &mut self.group.get_followers_mut()[index];
+            if !follower.is_blocking(context) {
+                continue;
+            }
+            if follower.window.is_buffer_full(limit_bytes / 2) {
+                follower.skip(context, self.log.get_commit_index());
+            } else {
+                follower.window.keep_buffer_open();
+            }
+        }
+        self.bottleneck = BottleneckDetector::default();
+        None
+    }
+
+    fn find_hold(&self, context: &Context, queued_at: Duration) -> Option<Hold> {
+        let is_ready = |it: &Follower| {
+            it.is_following() && it.is_responsive(context) && it.window.has_credit()
+        };
+        let followers = self.group.get_followers();
+        let is_held = self.log.is_empty()
+            && followers.iter().any(|it| it.is_blocking(context))
+            && self.group.has_quorum(is_ready);
+        if !is_held {
+            return None;
+        }
+        let get_latency = |it: &Follower| {
+            let mean = context.latencies.get(it.get_member(), Exchange::Write).get_mean();
+            mean.max(it.window.get_credit().total_service_time)
+        };
+        let quorum_latency = followers.iter().filter(|it| is_ready(it)).map(get_latency).max()?;
+        Some(Hold { queued_at, quorum_latency })
+    }
+
     /// Lets a member that is silent or has a slow device fall behind. Returns whether it is so far
-    /// behind that it has to be skipped. One that is only saturated sets the volume's rate instead.
+    /// behind that it has to be skipped.
     fn update_lag(&mut self, context: &Context, follower_index: usize) -> bool {
         let is_slow = self.has_slow_device(follower_index);
         let follower = &mut self.group.get_followers_mut()[follower_index];
@@ -570,7 +618,7 @@ impl Replication {
             index <= self.log.get_commit_index() && context.get_elapsed(since) > failure_timeout
         });
         is_overdue
-            || (window.is_buffer_full(get_buffer_limit(context.buffering_volume_count))
+            || (window.is_buffer_full(get_buffer_limit(context.buffering_volumes.len()))
                 && (is_slow || is_silent))
     }
 

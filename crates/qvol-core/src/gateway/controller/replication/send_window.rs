@@ -32,6 +32,8 @@ pub(super) struct SendWindow {
     buffer_bytes: usize,
     /// How full the buffer may be since the member was late. It falls as the member catches up.
     pause_bytes: usize,
+    /// The member may use the whole buffer, until that is empty again.
+    is_buffer_kept_open: bool,
     highest_acknowledged_index: LogIndex,
     /// The last acknowledgement of an entry, or when the window stopped being empty.
     acknowledged_at: Duration,
@@ -51,6 +53,7 @@ impl Default for SendWindow {
             buffer: BTreeMap::new(),
             buffer_bytes: 0,
             pause_bytes: 0,
+            is_buffer_kept_open: false,
             highest_acknowledged_index: 0,
             acknowledged_at: Duration::ZERO,
             advanced_at: Duration::ZERO,
@@ -71,7 +74,8 @@ impl SendWindow {
 
     /// Whether the volume's writes wait for this member, given a buffer of `limit_bytes`.
     pub fn is_blocking(&self, limit_bytes: usize) -> bool {
-        self.buffer_bytes > self.pause_bytes.clamp(limit_bytes / USUAL_BUFFER_DIVISOR, limit_bytes)
+        let allowed_bytes = if self.is_buffer_kept_open { limit_bytes } else { self.pause_bytes };
+        self.buffer_bytes > allowed_bytes.clamp(limit_bytes / USUAL_BUFFER_DIVISOR, limit_bytes)
     }
 
     pub fn is_buffer_full(&self, limit_bytes: usize) -> bool {
@@ -85,6 +89,11 @@ impl SendWindow {
     /// Lets the member fall behind by the whole buffer, until its next acknowledgement.
     pub fn open_buffer(&mut self) {
         self.pause_bytes = usize::MAX;
+    }
+
+    /// Lets the member fall behind by the whole buffer, until it has caught up.
+    pub fn keep_buffer_open(&mut self) {
+        self.is_buffer_kept_open = true;
     }
 
     pub fn get_credit(&self) -> Credit {
@@ -126,6 +135,7 @@ impl SendWindow {
         if self.has_credit() || self.in_flight.contains_key(&entry.index) {
             return Some(self.record_sent(entry, now));
         }
+        self.is_buffer_kept_open &= self.is_buffering();
         let bytes = entry.get_credit_bytes();
         if self.buffer.insert(entry.index, entry).is_none() {
             self.buffer_bytes += bytes;

@@ -1,0 +1,49 @@
+# A slow member is treated as a dead one
+
+A member that acknowledged steadily counted as saturated, and set the volume's rate. With its link at 100 Mbit/s, a guest with 1 MiB writes at depth 16
+waited over a second while status said healthy. A cut link costs milliseconds.
+
+## The rule
+
+[Flow control](../docs/flow-control.md#a-member-that-is-the-bottleneck) states it. It measures the effect and not the cause: the time for which writes wait
+while the quorum has nothing to do. So it covers a link, a disk and a CPU alike, and does not apply while the quorum needs the member or is as slow.
+The first verdict only opens the buffer, so a short slowdown costs no resync.
+
+| Option | Verdict |
+|---|---|
+| Compare the members' latencies | Not built. The slowest of three saturated members has all of the queue |
+| Compare each peer's busy time for a byte, over all volumes | Not built. Small writes of other volumes keep a healthy peer busy all the time |
+| Tolerate idle time of half the quorum's busy time | A link at an eighth of the rate cost 108 ms, and a disk 2.5 times slower than a slow quorum was skipped |
+| Scale that by the quorum's latency | Meets both. One skip in 5 s with 45 volumes on saturated disks, and 3 with 12 volumes on one link |
+| Also add 10 ms of tolerance for each volume with a backlog | No such skip. Four writers beside a link at a twentieth waited 1 s |
+| **Also scale the other volumes' turns by the quorum's latency** | The same, and 493 ms |
+
+The volumes with a backlog were counted at each tick, so for the first 50 ms of a burst each volume seemed to be alone. They now count at once.
+
+## Measurements
+
+Three nodes on a 32-core VM with a load average of 40 to 70, development build, data on tmpfs, one run of 9 s each, with every block verified afterwards.
+`qvol bench --block-size 1MiB --depth 16 --sequential`, and the fault begins after 1.5 s. The load differed between the runs, so compare only orders of magnitude.
+
+| One member | Longest write before, ms | After | Status before | After |
+|---|---|---|---|---|
+| Is healthy | 70 | 81 | Healthy | Healthy |
+| Receives 1 Gbit/s | 152 | 61 | Healthy, member slow | Rebuilding, member slow |
+| Receives 100 Mbit/s | 1,386 | 49 | Healthy | Rebuilding, member slow |
+| Is stopped for 9 ms of every 10 | 379 | 49 | Rebuilding, member slow | The same |
+
+A slow disk was measured only in the simulator.
+
+## What is left
+
+- Several bulk writers of one node miss the target. Four wait 109 ms without a fault, and 215, 440, 493, 183 and 110 ms beside a link that is 4, 8, 20, 100 and 1,000 times slower.
+  One volume cannot tell whether its quorum is idle or serves the others, so the rule assumes the latter. A shard that reported its utilization would remove that guess.
+- The rules for a silent member and a slow device stay, and removing them was not tried. A frozen member must cost at most 25 ms, and this rule waits 15 ms twice.
+  A slow device is also skipped under writes that never fill a buffer, which leaves it to the volumes that need it.
+- A member that stays slow is resumed every 0.5 s, and each attempt holds the guest again.
+
+## The end of an absence
+
+An absence ended after 10 s of answers, so a host that failed again during each resync was never replaced. It now ends when the member is complete.
+Counting the resync itself as absence would replace a host that returns just before `replace_delay`, and every host whose resync is long after a mass outage.
+So a resync only keeps the absence open, and the next failure or skip adds the time in between.

@@ -154,6 +154,21 @@ def operator_keeps_old_volume():
 
 
 @register_case()
+def new_volume_is_deleted_without_majority():
+    """The delete ends the conflict, although the new volume's hosts are down."""
+    cluster, _ = reuse_name("recover")
+    new_id, new_hosts = cluster.show_volume()["id"], cluster.list_replica_hosts()
+    cluster.start_nodes("node2", "node3")
+    find_delete_command(cluster, "name_conflict", new_id)
+    time.sleep(15)
+    cluster.kill_nodes(*new_hosts)
+    cluster.retry_cli(f"volume delete disk --id {new_id} --without-majority")
+    wait_until(lambda: cluster.try_read_label("node2") == "old", 30, 1)
+    label = cluster.try_read_label("node2")
+    check_promise(label == "old", f"the plain name gave {label}")
+
+
+@register_case()
 def recovery_by_first_release():
     """Release 0.1.0 deleted the old volume on the hosts that answered."""
     cluster, _ = reuse_name("recover", "QVOL_OLD")

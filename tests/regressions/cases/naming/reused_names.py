@@ -162,8 +162,11 @@ def new_volume_is_deleted_without_majority():
     find_delete_command(cluster, "name_conflict", new_id)
     time.sleep(15)
     cluster.kill_nodes(*new_hosts)
+    label = cluster.try_read_label("node2")
+    assert label != "old", "the plain name opened the old volume before the delete"
     cluster.retry_cli(f"volume delete disk --id {new_id} --without-majority")
-    wait_until(lambda: cluster.try_read_label("node2") == "old", 30, 1)
+    time.sleep(5)
+    wait_until(lambda: cluster.try_read_label("node2") == "old", 25, 1)
     label = cluster.try_read_label("node2")
     check_promise(label == "old", f"the plain name gave {label}")
 

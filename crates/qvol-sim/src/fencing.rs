@@ -188,6 +188,22 @@ impl<'a> Fencing<'a> {
         ticks.filter(|other| *other > tick).min()
     }
 
+    /// Whether a destination of `guest` has sent a write before `tick`, under a declaration that
+    /// followed the start of the guest's first handshake. That can precede the guest's first request.
+    fn has_migrated(&self, guest: ClientIndex, tick: Tick) -> bool {
+        let Some(connection) = self.history.list_connections(guest).next() else { return false };
+        let mut writes = self.history.list_sent_writes(self.volume).map(|(write, _)| write);
+        writes.any(|write| {
+            write.ticks.start < tick
+                && self.history.get_client(write.client).source == Some(guest)
+                && self.list_fencing_commands().any(|command| {
+                    command.kind == CommandKind::Migration
+                        && (connection.handshake.start..write.ticks.start)
+                            .contains(&command.started_at)
+                })
+        })
+    }
+
     /// Fails if a guest has written with outdated memory, or has lost the role without a command.
     pub fn check_guests(&self) -> Result<(), String> {
         let is_guest = |client| self.history.get_client(client).identity.is_guest();
@@ -204,6 +220,7 @@ impl<'a> Fencing<'a> {
             if let Some(tick) = self.find_displacement(guest, first_write)
                 && !(self.list_fencing_commands())
                     .any(|it| it.started_at < tick && it.decided_at > self.first_requests[&guest])
+                && !self.has_migrated(guest, tick)
             {
                 return Err(format!("client{guest} was displaced without a command"));
             }

@@ -26,6 +26,8 @@ enum Step {
     Refuse(u64),
     /// With whether it is done, has failed, or has no outcome.
     Handover(Option<bool>),
+    /// Declares a migration, with an outcome as for [`Handover`].
+    Declare(Option<bool>),
     /// Makes the first client a destination of the second.
     Migrate(ClientIndex, ClientIndex),
 }
@@ -40,9 +42,8 @@ fn run_request(history: &mut History, connection: u64, access: Access, outcome: 
     history.requests[index].value
 }
 
-fn run_handover(history: &mut History, is_done: Option<bool>) {
+fn run_command(history: &mut History, action: CommandAction, is_done: Option<bool>) {
     let tick = history.advance_tick();
-    let action = CommandAction::Handover { guest_id: "new".into() };
     let command = Command { id: CommandId(tick), expected_version: Default::default(), action };
     let location = VolumeLocation::from(&VolumeConfig::default());
     let call = Call::Volume(location, VolumeCall::Command(command));
@@ -76,7 +77,14 @@ fn build_history(steps: &[Step]) -> (History, Vec<Value>) {
                 history.record_handshake(connection, VOLUME);
             }
             Hold(connection) => history.record_hold(ConnectionId(connection)),
-            Handover(is_done) => run_handover(&mut history, is_done),
+            Handover(is_done) => {
+                let action = CommandAction::Handover { guest_id: "new".into() };
+                run_command(&mut history, action, is_done)
+            }
+            Declare(is_done) => {
+                let source = history.get_client(2).identity.get_guest_name().unwrap();
+                run_command(&mut history, CommandAction::Migrate { source }, is_done)
+            }
             Migrate(destination, source) => history.record_source(destination, source),
         }
     }
@@ -144,6 +152,20 @@ fn a_destination_inherits_outdated_memory() {
 fn a_guest_loses_the_role_only_by_a_command() {
     assert!(!is_accepted(&[Connect(2, 0), Write(0), Refuse(0)]));
     assert!(is_accepted(&[Connect(2, 0), Write(0), Handover(None), Refuse(0)]));
+}
+
+#[test]
+fn a_declaration_before_the_first_request_displaces_a_guest_only_once_its_destination_writes() {
+    let is_displaced = |start: [Step; 2], end: &[Step]| {
+        is_accepted(&[&start[..], &[Connect(3, 1), Write(0)], end].concat())
+    };
+    let declared = [Connect(2, 0), Declare(Some(true))];
+    let switchover = [Migrate(3, 2), Write(1), Refuse(0)];
+    assert!(is_displaced(declared, &switchover));
+    assert!(!is_displaced(declared, &[Migrate(3, 2), Refuse(0), Write(1)]));
+    assert!(!is_displaced(declared, &[Write(1), Refuse(0)]));
+    assert!(!is_displaced([Connect(2, 0), Declare(Some(false))], &switchover));
+    assert!(!is_displaced([Declare(Some(true)), Connect(2, 0)], &switchover));
 }
 
 #[test]

@@ -92,6 +92,17 @@ fn a_guest_that_has_never_written_migrates() {
     });
 }
 
+#[test]
+fn a_guest_whose_first_write_follows_the_declaration_is_fenced_by_its_destination() {
+    run_scenario(|cluster| {
+        let source = connect_as(cluster, A, build_local_guest(1, A));
+        let destination = start_destination(cluster, source, B);
+        check_prompt_write(cluster, source);
+        check_prompt_write(cluster, destination);
+        check_fenced(cluster, source);
+    });
+}
+
 type Fault = fn(&mut Cluster);
 
 /// The source is on D, the destination on E, and the third fault takes the controller.

@@ -170,6 +170,12 @@ impl Backend for MappedEngine<SimulatedDisk> {
         }
     }
 
+    fn corrupt_map_leaf(&mut self, replica: ReplicaId) {
+        if let Some((file, offset)) = self.locate_block(replica, 0).pages.pop() {
+            self.get_disk_mut().corrupt_byte(file, offset);
+        }
+    }
+
     fn set_sync_failing(&mut self, is_failing: bool) {
         self.get_disk_mut().fail_next_syncs(is_failing.into());
     }

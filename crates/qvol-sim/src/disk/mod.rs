@@ -102,6 +102,8 @@ pub(crate) trait Backend: Storage {
     fn corrupt_block(&mut self, replica: ReplicaId, block: u64);
     /// Makes the first page of the replica's table unreadable. The model has no tables.
     fn make_table_unreadable(&mut self, _replica: ReplicaId) {}
+    /// Corrupts the first leaf of the replica's map. The model has no maps.
+    fn corrupt_map_leaf(&mut self, _replica: ReplicaId) {}
     fn set_sync_failing(&mut self, is_failing: bool);
     /// As [`Image::fail_read`].
     fn fail_read(&mut self, skip_count: u64);

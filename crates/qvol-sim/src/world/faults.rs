@@ -125,6 +125,14 @@ impl World {
         }
     }
 
+    /// Has no effect if the replica's node is stopped, or does not run the engine.
+    pub fn corrupt_map_leaf(&mut self, member: Member) {
+        self.trace(format_args!("the first leaf of the map of {member:?} becomes corrupt"));
+        if let Some(storage) = self.get_storage_mut(self.get_node_index(member.node)) {
+            storage.backend.corrupt_map_leaf(member.replica);
+        }
+    }
+
     /// Makes the node's next sync fail, or cancels that.
     pub fn set_sync_failing(&mut self, node: NodeIndex, is_failing: bool) {
         self.trace(format_args!("n{node} is_sync_failing={is_failing}"));

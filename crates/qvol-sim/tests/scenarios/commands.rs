@@ -458,6 +458,43 @@ fn a_writer_that_a_recovery_has_missed_does_not_reach_the_new_volume() {
     cluster.write(successor, X);
 }
 
+/// The page makes the whole volume one corrupt run, which the second voter must copy before a write.
+#[test]
+fn a_large_volume_recovered_from_a_corrupt_map_page_is_writable_within_10_s() {
+    const BLOCK_COUNT: u64 = (6 << 40) / 4096;
+    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+    let mut cluster = Cluster::new(options, BLOCK_COUNT * 4096);
+    let client = cluster.attach_writer(A);
+    cluster.write(client, X);
+    cluster.write(client, BLOCK_COUNT - 1);
+    cluster.remove_client(client);
+    // A checkpoint writes the map, as one page.
+    cluster.run_for(from_millis(15_000));
+    lose_majority(&mut cluster);
+    let source = cluster.get_member(C);
+    cluster.corrupt_map_leaf(source);
+    cluster.restart(C);
+    cluster.run_for(TIMEOUT);
+    // A stopped host would cost the recovered volume an allocation timeout.
+    [A, B].into_iter().for_each(|node| cluster.wipe_disk(node));
+    cluster.restore_all();
+    let command = plan_replica_command(&mut cluster, C, RECOVER);
+    assert_eq!(get_outcome(cluster.call_host(C, command)), CommandOutcome::Done);
+
+    let recovered = cluster.find_volume(NEW_VOLUME).unwrap();
+    let client = cluster.add_client(F, recovered);
+    let write = cluster.start_write(client, Y);
+    cluster.run_until(TIMEOUT, |world| world.get_request(write).outcome.is_some());
+    let value = cluster.finish_write(write);
+    cluster.wait_until_healthy(recovered);
+    assert_eq!(cluster.read(client, Y), value);
+    for block in [X, BLOCK_COUNT / 2, BLOCK_COUNT - 1] {
+        let read = cluster.start_read(client, block);
+        let outcome = cluster.wait_for_outcome(read);
+        assert_eq!(outcome, Outcome::Failed(IoError::Corrupt), "block {block}");
+    }
+}
+
 /// An expected failure. See `journal/bug-undecided-delete-keeps-replicas.md`.
 #[test]
 #[should_panic(expected = "the deleted volume keeps its replicas")]

@@ -34,6 +34,15 @@ Three nodes on a 32-core VM with a load average of 40 to 70, development build, 
 
 A slow disk was measured only in the simulator.
 
+A review ran the same writer on four nodes with the store stalled, data on a disk, and a load average of 90 to 230. Each row is one run, and every block was verified.
+
+| Fault | Result |
+|---|---|
+| None, 25 s, `replace_delay` of 8 s | No replacement. One writer had 2 skips in one run and none in another, and four writers had none. The counter does not say which rule skipped |
+| A member is down for 2 s, and resyncs under the load | Complete 4 s after its start, with no later skip |
+| A member receives 100 Mbit/s and is skipped, then the other remote member is killed | No error. The longest write took 3.1 s, on the slow link |
+| The same, but the controller's host is killed | The other two served every logged write, and took a new one within 0.9 s |
+
 ## What is left
 
 - Several bulk writers of one node miss the target. Four wait 109 ms without a fault, and 215, 440, 493, 183 and 110 ms beside a link that is 4, 8, 20, 100 and 1,000 times slower.
@@ -41,9 +50,11 @@ A slow disk was measured only in the simulator.
 - The rules for a silent member and a slow device stay, and removing them was not tried. A frozen member must cost at most 25 ms, and this rule waits 15 ms twice.
   A slow device is also skipped under writes that never fill a buffer, which leaves it to the volumes that need it.
 - A member that stays slow is resumed every 0.5 s, and each attempt holds the guest again.
+- On that overloaded machine, status called both remote members slow although neither was skipped. The older rule compares their latency with the local member's.
 
 ## The end of an absence
 
 An absence ended after 10 s of answers, so a host that failed again during each resync was never replaced. It now ends when the member is complete.
 Counting the resync itself as absence would replace a host that returns just before `replace_delay`, and every host whose resync is long after a mass outage.
 So a resync only keeps the absence open, and the next failure or skip adds the time in between.
+One skip late in a resync that has outlasted `replace_delay` therefore starts a replacement. That costs a rebuild and no copy: the voter stays until the learner is complete.

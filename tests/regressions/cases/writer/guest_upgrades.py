@@ -16,7 +16,7 @@ from harness.guests import (
     start_guest,
 )
 from harness.qemu import Qemu, QemuIo
-from harness.verdicts import check_promise, register_case
+from harness.verdicts import check_promise, register_case, require_condition
 
 
 def upgrade_cluster(cluster):
@@ -58,6 +58,71 @@ def guest_that_never_wrote(variant):
     printed_export = cluster.read_json("volume uri disk")["guest_export"]
     check_promise(printed_export == export, f"{printed_export=}, {export=}")
     check_refusal(cluster, "node3", transport, export)
+
+
+@register_case("same_id.write", "same_id.migrate", "new_id.write", "new_id.migrate")
+def guest_that_has_not_written_since_reboot(variant):
+    """In 0.2.0, the guest from before the reboot is still the writer. The store is down."""
+    identity, action = variant.split(".")
+    cluster = start_cluster(program="QVOL_0_2_0")
+    change_boot_id(cluster, "node4")
+    cluster.restart_nodes("node4")
+    dead_guest = start_guest(cluster, "node4", "unix")
+    check_io(dead_guest, "aio_write -P 1 0 4k")
+    cluster.kill_nodes("node4")
+    dead_guest.kill_process()
+    change_boot_id(cluster, "node4")
+    cluster.start_nodes("node4")
+    if identity == "same_id":
+        guest = Qemu(dead_guest.disk_arguments, ())
+    else:
+        guest = start_guest(cluster, "node4", "unix")
+    export = get_export(guest.disk_arguments)
+    check_io(guest, "aio_read -P 1 0 4k")
+    time.sleep(2)
+    volume = cluster.show_volume()
+    (dead_client,) = volume["writing_clients"]
+    assert dead_client not in volume["connected_clients"], volume
+    upgrade_cluster(cluster)
+    cluster.run_cli("dev store stall")
+    if identity == "same_id":
+        check_refusal(cluster, "node2", "unix", export)
+    check_io(guest, "aio_read -P 1 0 4k")
+    if action == "migrate":
+        boot_id = dead_client.split("@")[1].split("/")[0]
+        require_condition(
+            lambda: boot_id not in str(cluster.show_volume()["writing_clients"]),
+            10,
+            "the proof of the reboot",
+        )
+        guest = migrate_guest(cluster, guest, "node2", "unix")
+    check_io(guest, "aio_write -P 2 0 4k")
+    check_refusal(cluster, "node3", "unix", export)
+
+
+@register_case("handover", "no_handover")
+def guest_that_has_not_written_since_failover(variant):
+    """Its record equals that of a second start, so it needs the role before the upgrade."""
+    cluster = start_cluster(program="QVOL_0_2_0")
+    change_boot_id(cluster, "node4")
+    cluster.restart_nodes("node4")
+    command = "uri disk --client-id vm"
+    dead_guest = Qemu(get_arguments(cluster, "node4", "unix", command), ())
+    check_io(dead_guest, "aio_write -P 1 0 4k")
+    cluster.kill_nodes("node4")
+    dead_guest.kill_process()
+    guest = QemuIo(get_arguments(cluster, "node1", "unix", command))
+    check_io(guest, "read -P 1 0 4k")
+    time.sleep(2)
+    if variant == "handover":
+        (client,) = cluster.show_volume()["connected_clients"]
+        cluster.retry_cli(f"volume handover disk --client {client}")
+    cluster.upgrade_nodes("node1", "node2", "node3")
+    cluster.wait_until_healthy()
+    if variant == "handover":
+        check_io(guest, "read -P 1 0 4k", "write -P 2 0 4k")
+    else:
+        check_write_fails(guest)
 
 
 @register_case(*TRANSPORTS)

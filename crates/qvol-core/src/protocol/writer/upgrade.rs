@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use super::{ClientRecord, ConnectionNumber, WriterChange, WriterState};
+use super::{ClientRecord, ConnectionNumber, Successor, WriterChange, WriterState};
 use crate::{
     ClientId, ClientName, GuestName, MachineId, NamespacedPid, Peer, ProcessId, SessionId,
 };
@@ -138,9 +138,33 @@ impl StoredState {
             _ => return state,
         };
         let mut change = WriterChange::new(&state, state.floor, state.floor);
+        let restarts = Vec::from_iter(state.readers.iter().filter(|it| is_restart(it, holder)));
+        let name = GuestName { id: id.clone(), suffix: 0 };
+        let namesakes = Vec::from_iter(restarts.iter().filter(|it| it.client.has_name(&name)));
+        if let [&record] = namesakes[..]
+            && !state.is_fenced(&record.client)
+        {
+            change.state.readers.retain(|reader| reader != record);
+            change.state.successor = Some(Successor { name, record: Some(record.clone()) });
+        }
         change.adopt_volume(id.clone(), holder.clone());
+        if namesakes.is_empty() && !restarts.is_empty() {
+            // The guest has restarted with another ID, which its first write makes the volume's.
+            change.state.guest_id = None;
+        }
         change.state
     }
+}
+
+/// Whether `reader` is a guest on the Unix socket of the frontend of `holder`, with another boot id.
+///
+/// Earlier releases moved the role to a guest that started after a reboot only at its first write.
+/// One of the two processes has ended with its boot, so neither can displace a running guest.
+fn is_restart(reader: &ClientRecord, holder: &ClientRecord) -> bool {
+    let boot_ids = reader.client.get_boot_id().zip(holder.client.get_boot_id());
+    reader.client.is_guest()
+        && reader.session.frontend == holder.session.frontend
+        && boot_ids.is_some_and(|(reader_boot_id, holder_boot_id)| reader_boot_id != holder_boot_id)
 }
 
 /// Returns the config with `fields`, and with the writer's state if that is missing.
@@ -229,5 +253,37 @@ mod tests {
         assert_eq!(readers, ["other@boot/process,inode=3"]);
         let source = GuestName { id: "vm".into(), suffix: 0 };
         assert!(matches!(state.plan_migration(&source), Err(Refusal::FencedName(_))));
+    }
+
+    #[test]
+    fn only_a_reader_from_another_boot_of_the_writers_frontend_becomes_the_successor() {
+        let build_session = |id: &str| json!({"frontend": id, "incarnation": "2", "counter": 3});
+        let build_guest = |boot_id: &str, inode: u64| {
+            let process = json!({"boot_id": boot_id, "pidfs_inode": inode});
+            json!({"Local": {"process": process, "label": "vm"}})
+        };
+        for (readers, is_successor) in [
+            (&[("1", "new", 2)][..], true),
+            (&[("1", "new", 2), ("9", "other", 3)], true),
+            (&[("1", "old", 2)], false),
+            (&[("9", "new", 2)], false),
+            (&[("1", "new", 2), ("1", "new", 3)], false),
+        ] {
+            let records = readers.iter().map(|&(frontend, boot_id, inode)| {
+                json!({"client": build_guest(boot_id, inode), "attachment": build_session(frontend)})
+            });
+            let state = convert_fields(json!({
+                "writer": {"attachment": build_session("1"), "clients": [build_guest("old", 1)]},
+                "writer_generation": 4,
+                "fenced_clients": [],
+                "readers": Vec::from_iter(records),
+            }));
+            let client = parse_client(&format!("vm@{}/process,inode=2", readers[0].1));
+            let successor = state.get_successor_record().map(|record| &record.client);
+            assert_eq!(successor, is_successor.then_some(&client), "{readers:?}");
+            assert_eq!(state.fences.len(), readers.len() - usize::from(is_successor));
+            assert!(state.is_holder(&parse_client("vm@old/process,inode=1")));
+            assert!(state.readers.is_empty());
+        }
     }
 }

@@ -2,13 +2,13 @@
 
 use std::{os::unix::process::CommandExt, process::Command, thread, time::Duration};
 
-use qvol_nbd::Errno;
+use qvol_nbd::{Errno, wire::CMD_READ};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::{
     common::*,
     guests::*,
-    raw_client::{RawClient, Transport, encode_write},
+    raw_client::{RawClient, Transport, encode_header, encode_write},
 };
 
 const EPERM: u32 = Errno::Permission as u32;
@@ -76,6 +76,9 @@ fn socket_that_outlives_its_process_is_refused_after_a_handover() {
         cluster.control_nodes("resume", &["node4"]);
         rival.disconnect();
         assert_eq!(writer.run_request(&encode_write(0, 3, 4096)), EPERM, "{export}");
+        // A fenced tool may read.
+        let expected_error = if export == "disk" { 0 } else { EPERM };
+        assert_eq!(writer.run_request(&encode_header(CMD_READ, 0, 4096)), expected_error);
     }
 }
 

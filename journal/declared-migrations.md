@@ -39,7 +39,12 @@ variants each have a counterexample. Those are the scenarios in `weaker_rules.rs
 - `NBD_CMD_DISC` on any later number also seemed safe for `NAME@ID`, whose reconnection is not recorded until it writes. But `qemu-img info` with the same name has such a number. It released
   the role of the connected writer, so a handover fenced nobody, and that writer then replaced its successor's data. Only the recorded frontend can tell the two apart, so only its report counts.
   A tool that reconnects through another frontend and writes no more keeps the role, which is the safe error.
+  That frontend cannot tell either after its restart, because an idle QEMU reconnects only for a request. Releasing only on a connection that has written closes this, but leaves the role
+  with every tool that reconnects and writes no more. The audit's throttled client is one.
 - One record stands for all plain readers of a session, and names one of them. That one's exit ended the record, if the controller's check was answered while the session's reports were lost or had
   not found a new controller. A delete then succeeded under the others. The answer now says whether any plain tool is connected.
 - The model gives a process one connection. QEMU opens a second when its disk is plugged in twice, and that becomes the recorded one. Its `NBD_CMD_DISC` ended the guest, whose first
   connection then got EPERM. A process now ends only with its last connection, as a plain tool always did.
+- The conversion took 0.2.0's writer for the running guest. But 0.2.0 kept a writer through its host's reboot until the next write, so the upgrade fenced a restarted guest that had only read,
+  and then admitted a second start. Two boots of one frontend cannot both run, so that reader becomes the successor, whichever of the two is the dead one. A reader on another frontend has the
+  same record as a second start beside an idle guest. As a successor it would displace that guest with outdated memory, so it stays fenced, and the upgrade has a step for it.

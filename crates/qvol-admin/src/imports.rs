@@ -16,6 +16,8 @@ pub struct ImportReport {
     pub state: ImportState,
     /// An estimate of the data that is still in the earlier release's files.
     pub remaining_bytes: u64,
+    /// The offset in the volume of the block at which a `blocked` import has stopped.
+    pub blocked_offset: Option<u64>,
 }
 
 pub(crate) fn list_imports(survey: &Survey) -> Vec<ImportReport> {
@@ -28,21 +30,22 @@ pub(crate) fn list_imports(survey: &Survey) -> Vec<ImportReport> {
             node: survey.get_name(node),
             state: import.state,
             remaining_bytes: import.remaining_bytes,
+            blocked_offset: import.blocked_offset,
         })
     });
     reports.collect()
 }
 
 pub(crate) fn diagnose_import(import: &ImportReport) -> Option<Problem> {
-    let ImportReport { volume, node, state, .. } = import;
+    let ImportReport { volume, node, .. } = import;
+    let offset = import.blocked_offset.filter(|_| import.state == ImportState::Blocked)?;
     let cause = format!(
-        "the import on {node} has stopped at a block that is unreadable or corrupt, or that \
-         differs from another replica's"
+        "the import on {node} has stopped at the block at offset {offset}, which is unreadable or \
+         corrupt, or differs from another replica's"
     );
     let action = format!(
-        "if that lasts, overwrite the block, or run `qvol volume move {volume} --from {node}`"
+        "if that lasts, overwrite or discard the block; if another replica has it intact, \
+         `qvol volume move {volume} --from {node}` also helps"
     );
-    (*state == ImportState::Blocked).then(|| {
-        Problem::new(ProblemKind::ImportBlocked, format!("volume {volume}"), cause, action)
-    })
+    Some(Problem::new(ProblemKind::ImportBlocked, format!("volume {volume}"), cause, action))
 }

@@ -234,6 +234,8 @@ pub struct ImportStatus {
     pub state: ImportState,
     /// An estimate of the data that is still in the earlier release's files.
     pub remaining_bytes: u64,
+    /// The offset in the volume of the block that causes [`ImportState::Blocked`].
+    pub blocked_offset: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -84,8 +84,10 @@ pub(crate) struct Differences {
 }
 
 impl Differences {
-    pub fn is_empty(&self) -> bool {
-        *self == Self::default()
+    pub fn find_first_block(&self) -> Option<u64> {
+        let Self { outdated, conflicting, unconfirmed, repairable } = self;
+        let sets = [outdated, conflicting, unconfirmed, repairable];
+        sets.into_iter().filter_map(|set| Some(set.first()?.start)).min()
     }
 }
 
@@ -120,8 +122,9 @@ impl VersionList {
         self.complete_index
     }
 
-    pub(crate) fn has_corrupt_block(&self) -> bool {
-        self.digests.iter().any(|(_, (_, digest))| digest.is_corrupt())
+    pub(crate) fn find_corrupt_block(&self) -> Option<u64> {
+        let corrupt = self.digests.iter().find(|(_, (_, digest))| digest.is_corrupt());
+        corrupt.map(|(blocks, _)| blocks.start)
     }
 
     /// `own` is one unconfirmed block.

@@ -42,8 +42,8 @@ pub(crate) struct ReplicaImport {
     /// When each other predecessor got its oldest unanswered request, while the volume had a controller.
     asked_at: BTreeMap<ReplicaId, Duration>,
     retry_at: Duration,
-    /// The last chunk made no progress, for a reason that the next attempt may find again.
-    is_blocked: bool,
+    /// The block at which the last chunk failed, for a reason that the next attempt may find again.
+    failed_block: Option<u64>,
     compared_block: u64,
     /// A peer that is not complete through this index may lack any block, so it proves nothing.
     required_index: Option<LogIndex>,
@@ -130,19 +130,23 @@ impl Replica {
             None if !self.record.needs_import_comparison => {
                 (!self.record.unconfirmed_blocks.is_empty()).then_some(ImportState::Confirming)?
             }
-            _ if self.import.is_blocked => ImportState::Blocked,
+            _ if self.import.failed_block.is_some() => ImportState::Blocked,
             None => ImportState::Comparing,
             Some(progress) if progress.blocks.start > 0 => ImportState::Copying,
             Some(_) => ImportState::Waiting,
         };
-        Some(ImportStatus { state, remaining_bytes: progress.map_or(0, |it| it.remaining_bytes) })
+        Some(ImportStatus {
+            state,
+            remaining_bytes: progress.map_or(0, |it| it.remaining_bytes),
+            blocked_offset: self.import.failed_block.map(|block| block * BLOCK_BYTES),
+        })
     }
 
     /// Whether the volume's later replicas wait for this one. One that cannot read a block lets them pass.
     pub fn holds_import_turn(&self, disk: &Disk<impl Storage>) -> bool {
         self.is_intact()
             && match disk.storage.get_import_progress(self.id) {
-                Some(_) => !self.import.is_blocked,
+                Some(_) => self.import.failed_block.is_none(),
                 None => self.record.needs_import_comparison,
             }
     }
@@ -189,8 +193,9 @@ impl Replica {
         (plan.max_bytes > 0).then_some(plan)
     }
 
-    fn postpone_import(&mut self, context: &Context, is_blocked: bool) {
-        (self.import.retry_at, self.import.is_blocked) = (context.now + RETRY_DELAY, is_blocked);
+    fn postpone_import(&mut self, context: &Context, failed_block: Option<u64>) {
+        (self.import.retry_at, self.import.failed_block) =
+            (context.now + RETRY_DELAY, failed_block);
     }
 
     fn set_import_comparison(&mut self, disk: &mut Disk<impl Storage>, is_needed: bool) {
@@ -340,7 +345,7 @@ impl Importer {
         let Some((id, step)) = self.running.take() else { return };
         let Some(replica) = replicas.get_mut(&id) else { return };
         let Ok(QueryResult::Changes { mut runs, mut next_block }) = result else {
-            return replica.postpone_import(context, false);
+            return replica.postpone_import(context, None);
         };
         let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
         if !self.is_unthrottled {
@@ -356,7 +361,7 @@ impl Importer {
                     runs.truncate(index);
                 }
                 if next_block == first_block {
-                    return replica.postpone_import(context, true);
+                    return replica.postpone_import(context, Some(first_block));
                 }
                 replica.record_unconfirmed_blocks(disk, &runs);
                 replica.set_import_comparison(disk, true);
@@ -389,10 +394,12 @@ impl Importer {
     ) {
         self.running = None;
         let Some(replica) = replicas.get_mut(&id) else { return };
+        let first_block = blocks.start;
         match disk.storage.import_blocks(id, blocks, runs) {
-            Ok(()) => replica.import.is_blocked = false,
+            Ok(()) => replica.import.failed_block = None,
             Err(StorageError::Busy) => self.may_have_work = false,
-            Err(error) => replica.postpone_import(context, error == StorageError::Unavailable),
+            Err(StorageError::Unavailable) => replica.postpone_import(context, Some(first_block)),
+            Err(_) => replica.postpone_import(context, None),
         }
     }
 
@@ -417,16 +424,17 @@ fn finish_comparison(
         comparison.answers.first().filter(|it| Some(it.1.get_complete_index()) >= required_index);
     let Some((peer, peer_versions)) = answer.filter(|_| replica.is_intact()) else {
         replica.import.failure_count += 1;
-        return replica.postpone_import(context, false);
+        return replica.postpone_import(context, None);
     };
     let differences = versions.find_differences(peer_versions);
     // The peer's copy goes through the same code, so a defect of the import makes both corrupt.
-    if !differences.is_empty() || versions.has_corrupt_block() {
+    let failed_block = versions.find_corrupt_block().or(differences.find_first_block());
+    if failed_block.is_some() {
         replica.report_differences(context, *peer, &differences);
         replica.import.failure_count += 1;
-        return replica.postpone_import(context, true);
+        return replica.postpone_import(context, failed_block);
     }
-    replica.import.is_blocked = false;
+    replica.import.failed_block = None;
     replica.import.compared_block = versions.get_blocks().end.min(peer_versions.get_blocks().end);
     if replica.import.compared_block >= MAX_VOLUME_BLOCKS {
         replica.finish_import(disk);

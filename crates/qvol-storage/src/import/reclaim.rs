@@ -17,7 +17,7 @@ const PAGE_BYTES: u64 = PAGE_BLOCKS * BLOCK_BYTES;
 
 #[derive(Default)]
 struct FileProgress {
-    /// The blocks of the table's pages before this one are punched.
+    /// The file's parts for the table's pages before this one are punched.
     punched_page: u64,
     removal_offset: u64,
 }
@@ -110,23 +110,34 @@ impl Reclaimer {
                 self.running = Some((file, None));
                 return Some(Request::RemoveStep { file, offset, length: step.max_bytes });
             };
-            if let Some(source) = replica.and_then(|replica| replica.source.as_mut())
-                && matches!(file, FileId::Blocks(..))
-            {
+            if let Some(source) = replica.and_then(|replica| replica.source.as_mut()) {
+                // On a full disk, the table's space is what the map grows into. A start reads the
+                // page that was written last, so that one stays.
+                let (page_bytes, kept_page) = match file {
+                    FileId::Table(_) => {
+                        (BLOCK_BYTES, source.synced_files.table_page.map(|it| it.0))
+                    }
+                    _ => (PAGE_BYTES, None),
+                };
                 let find_page =
                     |page| source.summary.find_stored_page(page).filter(|it| *it < end_page);
                 let pages = std::iter::successors(find_page(punched_page), |it| find_page(it + 1));
+                let pages = pages.filter(|page| Some(*page) != kept_page);
                 let pages =
-                    Vec::from_iter(pages.take(step.max_bytes.div_ceil(PAGE_BYTES) as usize));
-                if let Some((first, last)) = pages.first().zip(pages.last()) {
+                    Vec::from_iter(pages.take(step.max_bytes.div_ceil(page_bytes) as usize));
+                let is_before_kept_page = |page: &u64| Some(*page) < kept_page;
+                let mut groups = pages.chunk_by(|left, right| {
+                    is_before_kept_page(left) == is_before_kept_page(right)
+                });
+                if let Some((first, last)) = groups.next().and_then(|it| it.first().zip(it.last()))
+                {
                     self.running = Some((file, Some(last + 1)));
-                    let ranges = Vec::from_iter(Some(first * PAGE_BYTES..(last + 1) * PAGE_BYTES));
+                    let ranges = Vec::from_iter(Some(first * page_bytes..(last + 1) * page_bytes));
                     return Some(Request::Punch { file, ranges });
                 }
                 self.files.entry(file).and_modify(|it| it.punched_page = end_page);
-                let block_files = FileId::list_replica_files(id).into_iter().skip(1);
-                let pages =
-                    block_files.filter_map(|file| Some(self.files.get(&file)?.punched_page));
+                let files = FileId::list_replica_files(id).into_iter();
+                let pages = files.filter_map(|file| Some(self.files.get(&file)?.punched_page));
                 source.remove_pages(pages.fold(end_page, u64::min));
             }
             self.queue.pop_first();

@@ -198,6 +198,61 @@ fn import_needs_far_less_free_space_than_the_data_takes() {
 }
 
 #[test]
+fn table_is_freed_behind_the_cursor_except_for_the_page_that_a_start_reads() {
+    const PAGE_COUNT: usize = 9;
+    let count_pages = |harness: &Harness| {
+        let table = harness.get_disk().read_file(FileId::Table(FIRST));
+        let pages = table.chunks(BLOCK_BYTES as usize).take(PAGE_COUNT);
+        pages.filter(|page| page.iter().any(|byte| *byte != 0)).count()
+    };
+    for index in 0..SAMPLE_COUNT {
+        let sample = Sample::load(index);
+        let (mut harness, mut driver) = (sample.open(), Driver::default());
+        assert!(count_pages(&harness) > 1);
+        let end_block = PAGE_COUNT as u64 * MIB / BLOCK_BYTES;
+        while harness.get_import_progress(FIRST).unwrap().blocks.start < end_block {
+            driver.advance(&mut harness);
+            harness.run_step();
+        }
+        harness.checkpoint();
+        assert!(count_pages(&harness) <= 1, "{} pages are left", count_pages(&harness));
+        harness.restart(|_| {}).assert_versions(&sample.versions);
+    }
+}
+
+#[test]
+fn chunk_that_was_read_before_a_discard_and_a_repair_undoes_neither() {
+    let mut sample = Sample::load(0);
+    let (corrupt_block, file) = sample.find_sparse_block(0);
+    let (discarded_block, _) = sample.find_sparse_block(corrupt_block + 1);
+    let &(version, _) = sample.versions[&FIRST].get(&corrupt_block).unwrap();
+    sample.disk.corrupt_byte(file, corrupt_block * BLOCK_BYTES);
+    for has_checkpoint in [false, true] {
+        let (mut harness, mut driver) = (sample.open(), Driver::default());
+        while !matches!(&driver, Driver::Staging(chunk) if chunk.blocks.contains(&corrupt_block)) {
+            driver.advance(&mut harness);
+            harness.run_step();
+        }
+        assert!(matches!(&driver, Driver::Staging(it) if it.blocks.contains(&discarded_block)));
+        let repair = build_entry(version, build_write(corrupt_block..corrupt_block + 1, version));
+        let discard = build_entry(999, build_zero(discarded_block..discarded_block + 1));
+        harness.repair_blocks(FIRST, vec![repair.into()]).unwrap();
+        harness.repair_blocks(FIRST, vec![discard.into()]).unwrap();
+        if has_checkpoint {
+            harness.checkpoint();
+        }
+        while driver.advance(&mut harness) {
+            harness.run_step();
+        }
+        harness.checkpoint();
+        let mut versions = sample.versions.clone();
+        let discarded_blocks = discarded_block..discarded_block + 1;
+        versions.get_mut(&FIRST).unwrap().insert(discarded_blocks, (999, false));
+        harness.restart(|_| {}).assert_versions(&versions);
+    }
+}
+
+#[test]
 fn disk_without_space_serves_and_frees_a_deleted_replica_without_a_checkpoint() {
     let mut sample = Sample::load(0);
     sample.disk.remove_file(FileId::Reserve);

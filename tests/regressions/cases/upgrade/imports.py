@@ -10,7 +10,7 @@ import time
 from harness.blocks import BLOCK_SIZE, MIB, build_block, overwrite_file
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK
-from harness.nbd_client import TRIM, NbdError
+from harness.nbd_client import TRIM, WRITE, NbdError
 from harness.processes import get_program, run_command, start_thread
 from harness.verdicts import (
     check_promise,
@@ -325,6 +325,39 @@ def guest_has_filled_the_disks(variant):
     )
 
 
+@register_case(core_count=2, timeout=400)
+def small_writes_have_filled_the_disks():
+    """Each block has its own version, so the map is larger than the table. A discard makes room."""
+    cluster = DevCluster(
+        3, {"wal_size": "4MiB"}, program="QVOL_0_2_0", disk={"size": 400 * MIB}
+    )
+    cluster.create_volume(size="512MiB")
+    data, rng = os.urandom(BLOCK_SIZE), random.Random(4)
+    with contextlib.suppress(NbdError), cluster.connect_at_controller() as client:
+        for start in range(0, 512 * MIB, MIB):
+            offsets = rng.sample(range(start, start + MIB, BLOCK_SIZE), 256)
+            client.complete_requests([(WRITE, it, data) for it in offsets], depth=256)
+    time.sleep(4)
+    restart_on_new_version(cluster)
+
+    def wait_until_imports_stop():
+        """Returns the imports that are left."""
+        previous_imports = None
+        while True:
+            time.sleep(8)
+            imports = cluster.query_json("status")["imports"]
+            log_message(f"{imports=}")
+            if imports == previous_imports:
+                return imports
+            previous_imports = imports
+
+    wait_until_imports_stop()
+    with cluster.connect_client("node1") as client:
+        client.complete_requests([(TRIM, 256 * MIB, 64 * MIB)])
+    imports = wait_until_imports_stop()
+    check_promise(not imports, f"after the discard, {imports=}")
+
+
 @register_case(*PROGRAMS)
 def another_program_has_filled_the_disks(variant):
     """The space of the ballast is enough to start and to serve. The import ends once there is more."""
@@ -417,6 +450,31 @@ def difference_stops_the_other_replicas():
         sorted(states.values()) == ["blocked", "waiting", "waiting"], f"{states=}"
     )
     cluster.write_block("node1", "new")
+    wait_for_imports(cluster)
+
+
+@register_case()
+def block_is_corrupt_on_all_replicas():
+    """It holds the turn. Status names its offset, and a discard of that block ends the imports."""
+    cluster = DevCluster(3, program="QVOL_0_2_0")
+    cluster.create_volume(size="64MiB")
+    cluster.fill_volume("node1", 8)
+    cluster.write_block("node1", index=3000)
+    time.sleep(4)
+    for name in cluster.nodes:
+        cluster.corrupt_block(name, index=3000)
+    restart_on_new_version(cluster)
+    cluster.wait_for_hosts()
+    require_condition(
+        lambda: "import_blocked" in cluster.list_problem_kinds(), 30, "a blocked import"
+    )
+    offset = 3000 * BLOCK_SIZE
+    check_promise(
+        wait_until(lambda: f"offset {offset}," in cluster.try_cli("status").text, 10),
+        f"status says {cluster.try_cli('status').text}",
+    )
+    with cluster.connect_client("node1") as client:
+        client.complete_requests([(TRIM, offset, BLOCK_SIZE)])
     wait_for_imports(cluster)
 
 

@@ -65,11 +65,13 @@ But if the third host then returns without it, the entry may be torn, and the bl
   The import may now use 7/8 of it. What guests may use is unchanged. A stale replica's resync on such a disk never ends, so it no longer goes first.
 - **A dead host held the turn for ever if no host could replace it.** It now loses the turn after `replace_delay`, when it would have been replaced. Only a minority can be skipped.
 
-A second review found two more stalls:
+A second review found three more stalls:
 
 - **The map's growth stopped the import of a full disk.** Each chunk frees as much data as it copies, but the map grows, and the table was freed only at the end. With `wal_size` 4 MiB and
-  writes of 4 KiB, it stopped after 80 MiB of 233, and also after 80 of 416. The table's pages are now punched with their blocks. With writes of 32 KiB, the import stopped after 234 MiB of 416 before that change, and ends after it.
+  writes of 4 KiB, it stopped after 80 MiB of 233, and also after 80 of 416. The table's pages are now punched with their blocks. With writes of 32 KiB, the import stopped after 234 MiB of 416 before that change, and after 396 with it.
+  That small WAL makes the map count twice, because a write-back reserves as many pages again, up to twice `wal_size`.
   Blocks with a version each still need more than they free (`imports.small_writes_have_filled_the_disks`). The fix is to punch discarded blocks ahead of the cursor, which needs a record of what a checkpoint holds there.
+- **The most complete replica of a full volume compared for ever,** because the others' resyncs had no space. A full disk now compares what a stale peer has.
 - **A block that was corrupt on all replicas held the turn, and status did not say which.** The advised move never ends then. Status now has the offset, and a discard of the block ends the wait.
 
 An override command for a sole unconfirmed copy was not added. Starting an empty host under the lost one's name is that override, and needs no store and no new state.

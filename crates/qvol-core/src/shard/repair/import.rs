@@ -419,7 +419,9 @@ fn finish_comparison(
     versions: &VersionList,
     comparison: &PeerComparison,
 ) {
-    let required_index = replica.import.required_index;
+    // Once guests have filled the disks, no peer may be able to catch up.
+    let required_index =
+        replica.import.required_index.filter(|_| !disk.storage.get_space().is_full);
     let answer =
         comparison.answers.first().filter(|it| Some(it.1.get_complete_index()) >= required_index);
     let Some((peer, peer_versions)) = answer.filter(|_| replica.is_intact()) else {

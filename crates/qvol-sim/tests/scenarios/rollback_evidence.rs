@@ -374,6 +374,52 @@ fn a_witness_keeps_its_stamp_until_the_verdict_is_durable() {
     });
 }
 
+/// A later boot's vote has superseded the write's stamp, so A drops it after the verdict. If the verdict
+/// advances no stamp, nothing shows a restore to just before it.
+#[test]
+fn a_restore_does_not_undo_the_verdict_on_a_superseded_stamp() {
+    for (is_restarted, is_machine) in [(false, false), (false, true), (true, false), (true, true)] {
+        run_divergent_scenario(5, |cluster| {
+            let other_volume = cluster.create_volumes(16 * 4096, &[vec![B, C, D]])[0];
+            let client = isolate_c(cluster);
+            let member = cluster.get_member(C);
+            let machine = cluster.take_snapshot(C).unwrap();
+            let value = write_and_stop_a(cluster, client);
+            cluster.restore_snapshot(machine);
+            let volume = cluster.get_config(VOLUME).volume;
+            let idleness = cluster.intercept(Action::Drop, ANY, ANY, move |message| {
+                matches!(message, Message::ToReplica(address, _) if address.volume == volume)
+            });
+            start_nodes(cluster, &[B, C]);
+            let other_client = cluster.add_client(B, other_volume);
+            cluster.write(other_client, X);
+            cluster.run_for(WITNESS_TIME);
+            cluster.cut_power(B);
+            if is_restarted {
+                cluster.restart(C);
+            }
+            cluster.run_for(WITNESS_TIME);
+            let before_verdict = cluster.take_snapshot(C).unwrap();
+            start_nodes(cluster, &[A]);
+            assert_ne!(get_condition(cluster, member), Some(ReplicaCondition::Intact));
+
+            if is_machine {
+                cluster.restore_snapshot(before_verdict);
+            } else {
+                cluster.restore_without_reboot(before_verdict, false);
+            }
+            start_nodes(cluster, &[C]);
+            cluster.cut_power(A);
+            cluster.remove_rules(&[idleness]);
+            cluster.start_node(B);
+            let read = cluster.start_read(client, X);
+            cluster.check_blocked(read, from_millis(5000));
+            cluster.restore_all();
+            assert_eq!(cluster.finish_read(read), value);
+        });
+    }
+}
+
 /// Restarts C, and creates a pending replica there before any other has voted.
 fn create_replica_in_new_start(cluster: &mut Cluster, volume: VolumeId) {
     cluster.restart(C);
@@ -433,4 +479,73 @@ fn a_backup_whose_cohort_the_marker_has_evicted_is_in_doubt() {
     cluster.restore_without_reboot(backup, true);
     start_nodes(cluster, &[C]);
     assert_eq!(get_condition(cluster, member), Some(ReplicaCondition::Copied));
+}
+
+/// Each start without markers puts the replicas in doubt, so the next replica creates a cohort. The
+/// marker outgrows its first block too.
+#[test]
+fn a_rollback_is_noticed_on_a_disk_with_more_than_40_occupied_cohorts() {
+    const COHORT_COUNT: usize = 70;
+    for has_marker in [false, true] {
+        let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+        cluster.partition(&[C], &[D, E]);
+        [A, B].into_iter().for_each(|node| cluster.cut_power(node));
+        for volume in (1000..).take(COHORT_COUNT).map(VolumeId) {
+            cluster.remove_markers(C);
+            create_replica_in_new_start(cluster, volume);
+        }
+        let status = cluster.get_host_status(C);
+        let call = HostCall::DeclareCopyExact { boot_number: status.boot_number };
+        assert_eq!(cluster.call_host(C, call), Ok(Reply::Done));
+        start_nodes(cluster, &[A]);
+        let client = cluster.attach_writer(F);
+        let member = cluster.get_member(C);
+        // An ordinary power loss causes no doubt.
+        cluster.cut_power(C);
+        start_nodes(cluster, &[C]);
+        let replicas = cluster.get_host_status(C).replicas;
+        assert_eq!(replicas.len(), COHORT_COUNT + 1);
+        assert!(replicas.iter().all(|it| it.condition == ReplicaCondition::Intact));
+
+        let snapshot = cluster.take_snapshot(C).unwrap();
+        let value = write_and_stop_a(cluster, client);
+        if has_marker {
+            cluster.restore_data_disk(snapshot);
+        } else {
+            // B witnesses the write's stamp, and loses power too.
+            cluster.block_resync(&[B]);
+            cluster.intercept(Action::Drop, ANY, ANY, |it| matches!(it, Message::ToReplica(..)));
+            start_nodes(cluster, &[B]);
+            cluster.cut_power(B);
+            cluster.restore_snapshot(snapshot);
+            cluster.remove_all_rules();
+            cluster.partition(&[C], &[D, E]);
+        }
+        start_nodes(cluster, &[B, C]);
+        assert!(matches!(get_condition(cluster, member), Some(ReplicaCondition::Lost(_))));
+        cluster.restore_all();
+        assert_eq!(cluster.read(client, X), value);
+    }
+}
+
+/// The power fails at each stage of a start, of a cohort's creation or eviction, and of a first vote.
+#[test]
+fn power_losses_just_after_a_start_cause_no_doubt() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        let member = cluster.get_member(C);
+        for index in 0..150 {
+            let volume = VolumeId(1000 + index);
+            cluster.cut_power(C);
+            cluster.start_node(C);
+            let call = HostCall::CreateReplica { volume, required_bytes: 0 };
+            cluster.start_call(C, Call::Host(member.node, call));
+            cluster.run_for(Duration::from_micros(index % 50 * 40 * 10u64.pow(index as u32 / 50)));
+            cluster.cut_power(C);
+            cluster.start_node(C);
+            _ = cluster.call_host(C, HostCall::DiscardPendingReplica(volume));
+            cluster.write(client, X);
+            assert_eq!(get_condition(cluster, member), Some(ReplicaCondition::Intact), "{index}");
+        }
+    });
 }

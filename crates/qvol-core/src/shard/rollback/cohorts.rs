@@ -94,6 +94,18 @@ impl Cohorts {
         }
     }
 
+    /// Whether `history` holds a vote of `cohort` from a later boot than `boot_number`.
+    pub(super) fn has_later_vote(
+        &self,
+        history: &DiskHistory,
+        cohort: CohortId,
+        boot_number: u64,
+    ) -> bool {
+        let is_later = |own: Stamp| own.boot_number > boot_number && !history.lacks_stamp(&own);
+        (self.voters.contains(&cohort) && history.get_boot_number() > boot_number)
+            || self.get_stamp(cohort).is_some_and(is_later)
+    }
+
     /// Returns the cohorts whose last vote the disk holds.
     pub(super) fn list_uncontradicted(&self, history: &DiskHistory) -> Vec<CohortId> {
         let stamps = self.marker.stamps.iter().filter(|stamp| !history.lacks_stamp(stamp));

@@ -75,6 +75,14 @@ pub(super) fn disqualify_lost_cohorts(
         disk.verdict_position = disk.storage.request_sync();
         context.needs_update = true;
     }
+    // A witness drops a superseded stamp after this check. Only a newer one then shows a restore that
+    // undoes the verdict.
+    for (cohort, boot_number) in lost_cohorts {
+        if disk.cohorts.has_later_vote(&disk.record.history, cohort, boot_number) {
+            disk.run_after_vote(context, cohort, AfterSync::Publish);
+            disk.verdict_position = disk.storage.request_sync();
+        }
+    }
 }
 
 /// Lets the replicas of a copy vote again. That counts as a vote of every cohort that the copy

@@ -57,6 +57,18 @@ answer before the witness of the second, whose stamp then names a cohort that th
 A list of former cohorts would need a bound, and each promise would carry it. A first boot for each replica is one number, which 0.2.0 already stored. Only a replica that this
 process has created still moves, if another copy of the disk has a later start: no rollback can have affected it, and its votes could not raise that stamp.
 
+## The verdict on a superseded stamp is a vote
+
+A second review lost a write with two restores and a live witness. After the first, another volume of the cohort voted, which superseded the write's stamp. The witness returned, the replica
+became lost, and the witness dropped the stamp as checked. The verdict advanced no stamp, so a restore to just before it made the replica intact again, even with both markers in place
+(`a_restore_does_not_undo_the_verdict_on_a_superseded_stamp`).
+
+| Option | Outcome |
+|---|---|
+| Every verdict is a vote | An old machine that boots would disqualify its successor |
+| A contradicted disk never publishes its check | Stale stamps would occupy the witness's three unchecked entries for 64 starts |
+| The verdict is a vote if the disk holds a later vote of the cohort than the stamp | Chosen. An old machine lacks its successor's latest stamp, so it casts none. If the successor has not voted yet, late evidence can cost it a rebuild |
+
 ## Checks
 
 Eleven rules were each broken in turn, in a temporary build, and `rollback_evidence.rs` failed for every one: positions as a plain counter, a marker that is overwritten, only intact cohorts published,
@@ -74,7 +86,8 @@ The disk's id and each alias become cohorts, so the old markers and witness reco
 ## The runtime marker
 
 `/run/qvol-state` under systemd. A node that is run by hand uses `/dev/shm/qvol-UID`: `XDG_RUNTIME_DIR` differs between a login, `sudo` and cron, and a marker that the next start does not find is useless.
-The subdirectory is named after the node and its NBD socket, because tests and `qvol dev` run several nodes of one name on one machine.
+The subdirectory is named after the host and its cluster's id, because tests and `qvol dev` run several clusters on one machine. It was first named after the path of the NBD socket,
+so a restore that came with another path lost a write (`rollback_while_holder_crashes.moved_socket`). The path of either directory would fail in the same way. Tests that run one host on two machines set the key.
 Version 0.2.0 ignores it, so after an undone upgrade it is still there for the next. The volumes have continued by then, so they keep their replicas, and report `state_lost`.
 It does not stand in for a missing state marker: nothing shows that it is complete.
 

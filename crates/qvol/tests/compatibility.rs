@@ -24,6 +24,9 @@ use qvol_transport::credentials::Authority;
 use tempfile::TempDir;
 
 const NODES: [&str; 3] = ["node1", "node2", "node3"];
+/// Each run on an archive has the same cluster and disk ids, so runs must not share runtime markers.
+const FIXTURE_OPTIONS: [&str; 6] =
+    ["--nodes", "3", "--set", "wal_size=2MiB", "--set", "runtime_directory=runtime"];
 const VOLUME: &str = "fixture";
 const KIB: usize = 1024;
 const VOLUME_BYTES: usize = 16 * KIB * KIB;
@@ -109,7 +112,7 @@ fn check_fixture(archive_name: &str, table_count: usize) {
         expected[offset..][..length].fill(byte);
     }
 
-    let cluster = TestCluster::start_in(directory, &["--nodes", "3", "--set", "wal_size=2MiB"]);
+    let cluster = TestCluster::start_in(directory, &FIXTURE_OPTIONS);
     // Extracting the archive has copied the directories of killed nodes. Each is declared exact while
     // it runs alone, because a majority would replace the third replica.
     cluster.control_nodes("kill", &NODES);
@@ -191,7 +194,7 @@ fn check_old_tombstones(archive_name: &str) {
     for name in ["checkpoint-0", "checkpoint-1"] {
         append_tombstones(&directory.path().join("nodes/node1/data").join(name), TOMBSTONE_COUNT);
     }
-    let cluster = TestCluster::start_in(directory, &["--nodes", "3", "--set", "wal_size=2MiB"]);
+    let cluster = TestCluster::start_in(directory, &FIXTURE_OPTIONS);
     let has_metrics = |lines: &[&str]| {
         let status = cluster.get_dev_status();
         let url =

@@ -67,6 +67,9 @@ class Deployment(Cluster):
                 "admin_listen": node.admin_address,
                 "nbd_listen": node.nbd_address,
             }
+            if machine != host:
+                # Two machines do not share the default, which is in /dev/shm.
+                table["runtime_directory"] = "runtime"
             text += f"[hosts.{host}]\n" + format_table(table)
         self.config_path.write_text(text)
 

@@ -99,7 +99,7 @@ impl NodeArgs {
         let marker = MarkerOptions {
             directory: host.state_directory.join(&identity.name),
             wal_path: host.data_directory.join(qvol_storage::MAPPED_DIRECTORY).join("wal"),
-            runtime_directory: host.get_runtime_marker_directory(&identity.name),
+            runtime_directory: host.get_runtime_marker_directory(cluster, &identity.name),
         };
         process.get_shards().start_shard(Slot::default(), directory, Some(marker), on_start)?;
 

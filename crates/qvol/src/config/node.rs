@@ -9,7 +9,7 @@ use std::{
 use anyhow::{anyhow, ensure};
 use bytesize::ByteSize;
 use ipnet::IpNet;
-use qvol_core::{ResyncLimits, Settings, compute_checksum};
+use qvol_core::{ClusterId, ResyncLimits, Settings};
 use qvol_storage::{Backend, EngineOptions, FileDiskOptions, MIN_WAL_BYTES};
 use serde::{Deserialize, Serialize};
 
@@ -235,10 +235,9 @@ impl NodeConfig {
         })
     }
 
-    /// Two nodes on one machine differ in `nbd_socket`, even if they have the same `name`.
-    pub fn get_runtime_marker_directory(&self, name: &str) -> PathBuf {
-        let checksum = compute_checksum(self.nbd_socket.as_os_str().as_encoded_bytes());
-        self.runtime_directory.join(format!("{name}-{checksum:08x}"))
+    /// Depends on no other setting, so a restore is noticed even if the config changes with it.
+    pub fn get_runtime_marker_directory(&self, cluster: ClusterId, name: &str) -> PathBuf {
+        self.runtime_directory.join(format!("{name}-{cluster}"))
     }
 
     pub fn get_settings(&self) -> Settings {

@@ -268,8 +268,10 @@ pub fn stop_cluster(directory: &Path) -> anyhow::Result<()> {
         for socket_directory in sockets.filter_map(layout::get_short_socket_directory) {
             let _ = fs::remove_dir_all(socket_directory);
         }
-        for (name, host) in &cluster.config.hosts {
-            let _ = fs::remove_dir_all(host.get_runtime_marker_directory(name));
+        if let Ok(cluster_id) = cluster.get_cluster_id() {
+            for (name, host) in &cluster.config.hosts {
+                let _ = fs::remove_dir_all(host.get_runtime_marker_directory(cluster_id, name));
+            }
         }
     }
     Ok(())

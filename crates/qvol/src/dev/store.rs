@@ -174,7 +174,7 @@ impl LocalCluster {
         Ok(matches!(result, Ok(Ok(_))))
     }
 
-    fn get_cluster_id(&self) -> anyhow::Result<ClusterId> {
+    pub(super) fn get_cluster_id(&self) -> anyhow::Result<ClusterId> {
         Ok(self.config.load_credentials(Role::Admin)?.get_identity().cluster)
     }
 }

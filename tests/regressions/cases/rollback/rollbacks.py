@@ -9,12 +9,15 @@ from harness.disks import revert_snapshot, take_snapshot
 from harness.verdicts import check_promise, register_case
 
 
-@register_case("disk", "both_directories", "machine", "machine_without_markers")
+@register_case(
+    "disk", "both_directories", "moved_socket", "machine", "machine_without_markers"
+)
 def rollback_while_holder_crashes(scope):
     """node3 is down. node1 and node2 crash just after a write, and node2 is rolled back.
 
     Only the last two scopes reboot it. `machine` is the rollback that docs/guarantees.md shows to be
-    undetectable, and `machine_without_markers` follows the rule that avoids it.
+    undetectable, and `machine_without_markers` follows the rule that avoids it. `moved_socket` also
+    changes `nbd_socket`.
     """
     cluster = DevCluster()
     cluster.create_volume(size="16MiB")
@@ -36,6 +39,11 @@ def rollback_while_holder_crashes(scope):
     revert_snapshot(snapshot, reboots=scope.startswith("machine"))
     if scope == "machine_without_markers":
         next(node.state_directory.glob("*.marker")).unlink()
+    if scope == "moved_socket":
+        config = cluster.config_path.read_text()
+        assert "node2.sock" in config
+        cluster.config_path.write_text(config.replace("node2.sock", "moved.sock"))
+        node.nbd_socket = node.nbd_socket.with_name("moved.sock")
     cluster.start_nodes("node2", "node3")
     labels = [cluster.try_read_label("node2", timeout=12)]
     cluster.start_nodes("node1")

@@ -502,7 +502,12 @@ fn a_rollback_is_noticed_on_a_disk_with_more_than_40_occupied_cohorts() {
         let member = cluster.get_member(C);
         // An ordinary power loss causes no doubt.
         cluster.cut_power(C);
+        let heartbeats =
+            cluster.intercept(Action::Watch, &[C], &[A], |it| matches!(it, Message::Heartbeat(_)));
         start_nodes(cluster, &[C]);
+        let last = cluster.get_matches(heartbeats).last().unwrap().message.clone();
+        let Message::Heartbeat(heartbeat) = last else { unreachable!() };
+        assert_eq!(heartbeat.disks[0].stamps.len(), COHORT_COUNT + 1);
         let replicas = cluster.get_host_status(C).replicas;
         assert_eq!(replicas.len(), COHORT_COUNT + 1);
         assert!(replicas.iter().all(|it| it.condition == ReplicaCondition::Intact));

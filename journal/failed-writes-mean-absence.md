@@ -23,3 +23,15 @@ One watch in the node (`disk_watch.rs`) replaces three, and blocks the shard wit
 
 **A punch and a growth sync the data file too.** An independent model-run review found that their failure did not repeat a running write-back, whose own sync then succeeded over dropped writes.
 On the simulated disk, acknowledged blocks were corrupt after the checkpoint. The write-back now starts again (`failed_sync_of_a_punch_at_any_step_of_a_write_back_loses_nothing`).
+
+**All files share the device's cache.** A second model-run review found that listing the requests that sync a data file was still too narrow. `failed_syncs` has a disk that drops one file's unsynced writes when another request fails.
+
+| Failed request | Result before | Now |
+|---|---|---|
+| A write of the WAL, during a write-back | Unreadable pages of the maps | Any failed write, sync, punch or allocation repeats the checkpoint's stage |
+| The extension of `space`, while the groups are written | 1,536 leaked blocks | The same |
+| Every growth, beside a write-back of over 2 s | The write-back was repeated for ever, and nothing reported it | It counts as a failure of the write-back, so the replicas are replaced |
+| The sync of a punch or growth, with `ENOSPC` or `ENOMEM` | By reading: no repetition | It is a device failure. No test |
+
+**Left.** Completions are unordered. If a failure is reported only after the success of a later sync, the checkpoint or the staged payload has already counted as durable.
+A fix is to accept a sync only once every flush that overlapped it has completed. That delays each checkpoint and each staged write, and has not been measured.

@@ -23,7 +23,7 @@ use rustix::{
 };
 
 use super::{
-    convert_error,
+    convert_error, convert_sync_error,
     directory::Directory,
     ignore_missing, is_checkpoint_write,
     removal::{free_next_data, punch_durably},
@@ -78,7 +78,7 @@ impl OpenFile {
         let (flags, length) = (FallocateFlags::KEEP_SIZE, bytes.end - bytes.start);
         retry_on_intr(|| fallocate(&self.handle, flags, bytes.start, length))?;
         self.grow(if keeps_length { 0 } else { bytes.end })?;
-        self.handle.sync_all()
+        self.handle.sync_all().map_err(convert_sync_error)
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {

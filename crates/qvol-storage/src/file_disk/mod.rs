@@ -198,3 +198,9 @@ fn convert_error(subject: impl std::fmt::Display, error: std::io::Error) -> Disk
         _ => DiskError::Failed(message),
     }
 }
+
+/// Makes `error` a [`DiskError::Failed`]. After an allocation or a punch has succeeded, even `ENOSPC`
+/// from its sync is the device's, which may have dropped unsynced writes.
+fn convert_sync_error(error: std::io::Error) -> std::io::Error {
+    std::io::Error::other(error)
+}

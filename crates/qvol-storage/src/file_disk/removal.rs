@@ -17,7 +17,7 @@ use super::directory::punch_hole;
 pub fn punch_durably(file: &File, ranges: &[Range<u64>]) -> io::Result<()> {
     ranges.iter().try_for_each(|bytes| punch_hole(file, bytes.start, bytes.end - bytes.start))?;
     // A journaled file system would collect the discards of many steps until its next commit.
-    file.sync_data()
+    file.sync_data().map_err(super::convert_sync_error)
 }
 
 /// Punches up to `length` bytes of data at or after `offset`; a hole costs nothing. Returns the offset

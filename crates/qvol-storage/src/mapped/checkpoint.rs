@@ -183,6 +183,18 @@ impl Checkpointer {
         }
     }
 
+    /// Repeats the running stage's writes, which a failed flush may have dropped from the device's
+    /// cache. With `counts_as_failure`, the repetition extends [`Self::failures`].
+    pub fn record_failed_flush(&mut self, counts_as_failure: bool) {
+        let has_writes = |running: &&mut Running| {
+            !matches!(running.stage, Stage::UpdatingGroups(_) | Stage::Releasing)
+        };
+        if let Some(running) = self.running.as_mut().filter(has_writes) {
+            running.has_failed = true;
+            running.has_device_failed |= counts_as_failure;
+        }
+    }
+
     /// Returns the work that is finished since the last call, if that is at least `min_count`, and
     /// the work that remains.
     pub fn take_progress(&mut self, min_count: usize) -> Option<(usize, usize)> {

@@ -62,6 +62,17 @@ pub enum SpaceIo {
     },
 }
 
+impl Purpose {
+    /// Whether the request writes or syncs, so that its failure may drop the device's cache. All
+    /// files share that.
+    pub fn may_flush_device(&self) -> bool {
+        !matches!(
+            self,
+            Self::Query(..) | Self::Timer | Self::Space(SpaceIo::Measure | SpaceIo::ReadGroup(_))
+        )
+    }
+}
+
 impl RequestPurpose for Purpose {
     fn get_io_class(&self) -> IoClass {
         match self {

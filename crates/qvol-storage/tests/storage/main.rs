@@ -3,6 +3,7 @@
 mod colliding_checksums;
 mod crash;
 mod damage;
+mod failed_syncs;
 mod file_systems;
 mod files;
 mod filtered_disk;

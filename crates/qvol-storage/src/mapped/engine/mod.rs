@@ -16,7 +16,7 @@ use super::{
     leaks::{collect_leaks, is_collecting},
     map::MissingPage,
     placer::{self, Placer},
-    purpose::{Purpose, SpaceIo},
+    purpose::Purpose,
     query::Queries,
     store::Store,
     tails::check_tail_room,
@@ -414,8 +414,12 @@ impl<D: Disk> MappedEngine<D> {
         while let Some((purpose, result)) =
             self.io.pop_completion(|id| self.store.state.needs_intact_files(id), is_blocking)
         {
-            if result.is_err() {
+            if let Err(error) = &result {
                 self.placer.record_failure();
+                if error.is_device_failure() && purpose.may_flush_device() {
+                    // Only a growth is repeated for ever with no other report of its failures.
+                    self.checkpointer.record_failed_flush(matches!(purpose, Purpose::Space(_)));
+                }
             }
             match purpose {
                 Purpose::Wal(write, addresses) => {
@@ -436,12 +440,6 @@ impl<D: Disk> MappedEngine<D> {
                     self.checkpointer.finish_io(&mut self.store, io, result);
                 }
                 Purpose::Space(io) => {
-                    // Both end with a sync, whose failure may drop the write-back's unsynced writes.
-                    if matches!(io, SpaceIo::Grow { .. } | SpaceIo::Punch { .. })
-                        && result.as_ref().is_err_and(DiskError::is_device_failure)
-                    {
-                        self.checkpointer.require_retry();
-                    }
                     self.store.space.finish_io(io, result, &mut self.store.allocator)
                 }
                 Purpose::Reclaim => self.reclaimer.finish_step(result),

@@ -1,0 +1,258 @@
+//! A request that fails may cost every file its unsynced writes, because they share the device's cache.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+    time::Duration,
+};
+
+use qvol_core::Storage;
+use qvol_storage::{Disk, DiskError, DiskResult, EngineOptions, FileId, Request, SimulatedDisk};
+
+use crate::{
+    damage::create_checkpointed,
+    filtered_disk::FilteredDisk,
+    harness::{FIRST, Harness, SECOND, TestDisk, build_entry, build_write, build_zero},
+    io_errors::fail_if,
+};
+
+const DATA: FileId = FileId::Data(0);
+const SEED_COUNT: u64 = 8;
+
+/// Holds the first request that `is_failing` accepts until `synced_file` is synced. That request
+/// then fails and drops the file's unsynced writes, and the sync succeeds.
+struct DroppingDisk {
+    disk: SimulatedDisk,
+    is_failing: fn(&Request) -> bool,
+    synced_file: FileId,
+    /// Whether the failure is reported after the sync's success, as by a slow worker thread.
+    is_reported_late: bool,
+    held_tag: Option<usize>,
+    sync_tag: Option<usize>,
+    failures: VecDeque<(usize, DiskResult)>,
+}
+
+impl DroppingDisk {
+    fn report_failure(&mut self) {
+        self.failures
+            .extend(self.held_tag.take().map(|tag| (tag, Err(fail_if(true).unwrap_err()))));
+    }
+}
+
+impl Disk for DroppingDisk {
+    fn start(&mut self, tag: usize, request: Request) {
+        if self.held_tag.is_none() && self.sync_tag.is_none() && (self.is_failing)(&request) {
+            self.held_tag = Some(tag);
+            return;
+        }
+        match request {
+            Request::Sync { file } if self.held_tag.is_some() && file == self.synced_file => {
+                self.disk.fail_next_syncs(1);
+                self.disk.run_blocking(Request::Sync { file }).unwrap_err();
+                self.sync_tag = Some(tag);
+                if !self.is_reported_late {
+                    self.report_failure();
+                }
+            }
+            Request::Write { file: FileId::Space, .. } if self.sync_tag.is_some() => {
+                self.report_failure();
+            }
+            _ => {}
+        }
+        self.disk.start(tag, request);
+    }
+
+    fn submit(&mut self) {}
+
+    fn poll(&mut self, now: Duration) {
+        self.disk.poll(now);
+    }
+
+    fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {
+        self.failures.pop_front().or_else(|| self.disk.pop_completion())
+    }
+
+    fn run_blocking(&mut self, request: Request) -> DiskResult {
+        self.disk.run_blocking(request)
+    }
+
+    fn wait_for_completion(&mut self) {
+        self.disk.wait_for_completion();
+    }
+
+    fn read_format(&mut self) -> Option<u32> {
+        self.disk.read_format()
+    }
+
+    fn record_format(&mut self, version: u32) -> Result<(), DiskError> {
+        self.disk.record_format(version)
+    }
+
+    fn list_files(&mut self) -> Result<Vec<(FileId, u64)>, DiskError> {
+        self.disk.list_files()
+    }
+
+    fn generate_salt(&mut self) -> Result<u64, DiskError> {
+        self.disk.generate_salt()
+    }
+}
+
+impl TestDisk for DroppingDisk {
+    fn wait(&self, now: Duration) -> Duration {
+        if self.failures.is_empty() { self.disk.wait(now) } else { now }
+    }
+}
+
+/// Writes until a request that `is_failing` accepts has started, and lets it fail during the next
+/// checkpoint. Nothing may be damaged after a power loss.
+fn check_dropped_writes(
+    is_failing: fn(&Request) -> bool,
+    synced_file: FileId,
+    is_reported_late: bool,
+) {
+    for seed in 0..SEED_COUNT {
+        let (held_tag, sync_tag, failures) = Default::default();
+        let disk = DroppingDisk {
+            disk: SimulatedDisk::new(seed, <_>::default()),
+            is_failing: |_| false,
+            synced_file,
+            is_reported_late,
+            held_tag,
+            sync_tag,
+            failures,
+        };
+        let mut harness = Harness::open(disk, EngineOptions::for_simulation());
+        harness.create_replica(FIRST).unwrap();
+        harness.create_replica(SECOND).unwrap();
+        harness.write(FIRST, 0..4, 1);
+        harness.checkpoint();
+        // These fill a generation.
+        harness.write(SECOND, 0..64, 1);
+        harness.append_entry(FIRST, build_entry(2, build_write(0..4, 2))).unwrap();
+        harness.commit_entries(FIRST, 2);
+        harness.append_entry(SECOND, build_entry(2, build_write(64..128, 1))).unwrap();
+        harness.sync();
+        harness.get_disk_mut().is_failing = is_failing;
+        for index in 3.. {
+            // The first write is small, so its frame starts together with the write-back.
+            let block_count = if index == 3 { 1 } else { 64 };
+            let entry = build_entry(index, build_write(index * 64..index * 64 + block_count, 1));
+            harness.append_entry(SECOND, entry).unwrap();
+            harness.commit_entries(SECOND, index);
+            let position = harness.request_sync();
+            harness.run_until(|harness| {
+                harness.get_disk().held_tag.is_some()
+                    || (harness.get_durable_position() >= position && harness.has_credit())
+            });
+            if harness.get_disk().held_tag.is_some() {
+                break;
+            }
+            assert!(index < 1000 && harness.get_disk().sync_tag.is_none(), "no request is held");
+        }
+        harness.run_until(|harness| harness.get_disk().sync_tag.is_some());
+        // A later checkpoint could write the same pages again.
+        let backlog_bytes = harness.get_backlog_bytes();
+        harness.run_until(|harness| harness.get_backlog_bytes() < backlog_bytes);
+        let (options, mut disk) = (harness.options, harness.engine.into_disk().disk);
+        disk.lose_power();
+        let mut harness = Harness::open(disk, options);
+        let report = harness.check_space();
+        let is_intact = harness.damaged.is_empty()
+            && report.is_clean()
+            && !harness.read(FIRST, 0..4).iter().any(|run| run.is_corrupt());
+        assert!(is_intact, "a checkpoint has passed dropped writes: seed {seed}, {report:?}");
+        harness.assert_data(FIRST, 0..4, 2);
+    }
+}
+
+fn is_growth(request: &Request) -> bool {
+    matches!(request, Request::Preallocate { file: DATA, .. })
+}
+
+#[test]
+fn failed_growth_during_a_write_back_loses_nothing() {
+    check_dropped_writes(is_growth, DATA, false);
+}
+
+#[test]
+fn failed_wal_write_during_a_write_back_loses_nothing() {
+    let is_failing =
+        |request: &Request| matches!(request, Request::Write { file: FileId::Wal, .. });
+    check_dropped_writes(is_failing, DATA, false);
+}
+
+#[test]
+fn failed_extension_of_the_bitmaps_during_their_write_leaks_nothing() {
+    let is_failing =
+        |request: &Request| matches!(request, Request::Preallocate { file: FileId::Space, .. });
+    check_dropped_writes(is_failing, FileId::Space, false);
+}
+
+/// An expected failure. See `journal/failed-writes-mean-absence.md`.
+#[test]
+#[should_panic(expected = "a checkpoint has passed dropped writes")]
+fn failed_growth_that_is_reported_after_the_write_backs_sync_loses_nothing() {
+    check_dropped_writes(is_growth, DATA, true);
+}
+
+#[test]
+fn write_back_that_failed_growths_keep_repeating_is_reported() {
+    let mut disk = create_checkpointed().engine.into_disk();
+    let filter = |request: &Request| fail_if(is_growth(request));
+    let mut harness =
+        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
+    for index in 1..=8 {
+        harness.write(SECOND, index * 64..(index + 1) * 64, 1);
+    }
+    harness.checkpoint();
+    drop(harness);
+    // A write-back now takes longer than the delay between two growths.
+    disk.set_sync_delay(Duration::from_secs(3));
+    let filter = |request: &Request| match request {
+        Request::Punch { .. } => Err(DiskError::NoSpace),
+        _ => fail_if(is_growth(request)),
+    };
+    let mut harness =
+        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
+    harness.write(FIRST, 0..4, 2);
+    harness.run_for(Duration::from_secs(120));
+    assert!(harness.get_backlog_bytes() > 0, "no growth has failed");
+    assert!(harness.is_write_back_failing() && harness.is_unwritable(FIRST));
+}
+
+#[test]
+fn failed_write_to_an_address_that_an_unfinished_checkpoint_has_released_loses_nothing() {
+    let mut disk = create_checkpointed().engine.into_disk();
+    // The next checkpoint truncates this file, and releases its addresses meanwhile.
+    let (file, bytes) = (FileId::Checkpoint(0), 0..8 << 20);
+    disk.run_blocking(Request::Preallocate { file, bytes, keeps_length: false }).unwrap();
+    let (is_truncating, offsets) = (Cell::new(false), RefCell::new(vec![]));
+    let filter = |request: &Request| match request {
+        Request::Truncate { .. } => {
+            is_truncating.set(true);
+            Ok(())
+        }
+        Request::Write { file: DATA, offset, is_durable: true, .. } => {
+            offsets.borrow_mut().push(*offset);
+            fail_if(is_truncating.get())
+        }
+        _ => Ok(()),
+    };
+    let options = EngineOptions::for_simulation();
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    harness.write(FIRST, 64..96, 2);
+    harness.apply(FIRST, build_zero(64..96)).unwrap();
+    assert!(!is_truncating.get());
+    while !is_truncating.get() {
+        harness.submit();
+        if !is_truncating.get() {
+            harness.now = harness.get_disk().wait(harness.now);
+            harness.engine.complete(harness.now);
+        }
+    }
+    harness.write(SECOND, 64..96, 3);
+    assert!(matches!(offsets.borrow()[..], [first, second] if first == second), "{offsets:?}");
+    harness.assert_data(SECOND, 64..96, 3);
+    harness.checkpoint();
+    harness.assert_data(SECOND, 64..96, 3);
+}

@@ -41,6 +41,8 @@ pub(super) struct DamageLog {
     /// Only these replicas may ever be in doubt.
     exposed: BTreeMap<ReplicaId, Detection>,
     losses: Vec<Loss>,
+    /// A fault has given a disk an earlier state, with the replicas that it has deleted since.
+    has_reverted_disk: bool,
     /// A fault came before the damage of the previous one was repaired.
     has_overlap: bool,
 }
@@ -66,6 +68,14 @@ impl DamageLog {
 
     pub fn record_block_loss(&mut self, host: NodeIndex, volume: VolumeIndex, block: u64) {
         self.losses.push(Loss { host, extent: Extent::Block(block), volumes: vec![volume] });
+    }
+
+    pub fn record_reverted_disk(&mut self) {
+        self.has_reverted_disk = true;
+    }
+
+    pub fn has_reverted_disk(&self) -> bool {
+        self.has_reverted_disk
     }
 
     pub fn record_overlap(&mut self) {

@@ -127,6 +127,15 @@ impl Run {
             _ => Detection::AtStart,
         };
         self.damage.record_doubt(&self.world, host, detection);
+        if matches!(
+            fault,
+            DiskFault::Restore
+                | DiskFault::PartialRestore
+                | DiskFault::Rollback
+                | DiskFault::Damage(Damage::WalRot | Damage::UnreadableSector | Damage::Truncation)
+        ) {
+            self.damage.record_reverted_disk();
+        }
         let extent = match fault {
             DiskFault::UncleanMove => return,
             DiskFault::Damage(Damage::WalRot | Damage::UnreadableSector | Damage::Truncation)

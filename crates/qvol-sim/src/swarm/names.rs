@@ -69,7 +69,8 @@ impl Run {
             self.run_for(crate::from_millis(600));
         }
         let may_forget = self.plan.world.settings.max_settled_tombstone_count == 0;
-        if !is_known && self.damage.count_losses() >= if may_forget { 1 } else { 2 } {
+        let may_have_revived = may_forget && self.damage.has_reverted_disk();
+        if !is_known && (may_have_revived || self.damage.count_losses() >= 2) {
             self.apply_tombstone(volume);
         }
         self.world.wait_until_replica_count(volume, 0);

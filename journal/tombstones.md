@@ -63,10 +63,14 @@ The figures are in [the docs](../docs/deletion.md#measured).
 - On real processes, one store tombstone was never pruned: the reconciler's only survey, at its start, still had the volume. Pruning now surveys first.
 - An independent model-run review found that each whole state restarted the updates' sequence at 0. A lagging gateway asks for it several times. If one was lost right after another,
   the next update fitted the older one, and the gateway lacked a replica until that changed. The sequence now continues. Test: `no_pattern_of_lost_updates_hides_a_replica`.
+- A second model-run review restored the store with every node stopped, on real processes. Only a running node knew the store's last revision, so none noticed. A forgotten volume's create
+  ran again. If its name had been reused, the plain name was refused for about 30 s, and until an operator acted if the nodes restarted in that time. Status then called the live volume
+  "an earlier volume", with a command to delete it. The cached catalog now records the store's history number and revision, so a starting node notices the restore as a running one does.
+  Tests: `forgotten_volumes.restored_create`, `restored_store_after_reuse_of_name` and `restart_after_restore_of_reused_name`. A paused creator and a returning former majority revived nothing.
 
 ## What is left
 
 - A survey is not atomic, so two moves during one could hide a volume. Freeing only removes the record: the next report lists it again, and a create surveys for itself.
-- A restore while every node is stopped keeps the history number, so an unfinished create in the backup looks like one that a crash interrupted. It runs again, as an empty volume
+- A restore that no cache contradicts keeps the history number, so an unfinished create in the backup looks like one that a crash interrupted. It runs again, as an empty volume
   with a new id (the same id once in 16,384). A clock could tell them apart, but would drop pending creates under churn.
 - These grow with live state, in one message of at most 32 MiB: the catalog that a frontend fetches, and a host's busy volumes. The host table and the witnesses grow with the hosts that ever joined.

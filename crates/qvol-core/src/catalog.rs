@@ -96,6 +96,10 @@ pub struct CatalogCopy {
     /// The name that is reserved for each volume that was deleted without a majority. These are not
     /// in `volumes`.
     pub abandoned_volumes: Arc<BTreeMap<VolumeId, String>>,
+    /// The store's history number, and the revision of its last catalog change, when this was read.
+    /// A store with a lower pair was restored, even if no node ran at the time.
+    #[serde(default)]
+    pub store_version: (u64, u64),
 }
 
 impl CatalogCopy {

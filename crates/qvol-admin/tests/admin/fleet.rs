@@ -231,6 +231,7 @@ impl Fleet {
                 volumes: Arc::new(self.volumes.clone()),
                 duplicates: Arc::new(self.duplicates.clone()),
                 abandoned_volumes: Arc::new(self.abandoned_volumes.clone()),
+                ..CatalogCopy::default()
             })),
             _ => Some(Reply::Done),
         }

@@ -26,7 +26,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL_PER_HOST: Duration = Duration::from_millis(8);
 pub(super) const PAGE_SIZE: usize = 1000;
 /// How long a cached name outlives a full sync that has neither it nor its tombstone. The store may
-/// have been restored while no node ran, and the reconciler needs an election and a survey.
+/// have been restored unnoticed, and the reconciler needs an election and a survey.
 const RETENTION: Duration = Duration::from_secs(60);
 /// Bounds how long a restore that no node noticed can leave a cached location wrong.
 const FULL_SYNC_INTERVAL: Duration = Duration::from_secs(3600);
@@ -162,7 +162,7 @@ impl Syncer {
         }
         self.state.borrow_mut().started_poll_count += 1;
         let catalog = self.read_local_catalog().await?;
-        let head = self.poll_identity().await?;
+        let head = self.poll_identity(catalog.store_version).await?;
         // Until the repair ends, the node's cache is newer than the store.
         if self.state.borrow().is_repaired {
             if is_background && self.is_full_sync_deferred(&catalog) {
@@ -208,7 +208,8 @@ impl Syncer {
     }
 
     /// Starts a new history if the store is empty or has gone back, and raises an older format version.
-    async fn poll_identity(&self) -> Result<Head, StoreError> {
+    /// `cached_version` shows a restore that came before this node's start.
+    async fn poll_identity(&self, cached_version: (u64, Revision)) -> Result<Head, StoreError> {
         let io = &self.io;
         loop {
             // Taken before the request, because a concurrent commit advances it.
@@ -227,8 +228,10 @@ impl Syncer {
                 let has_gone_back =
                     revision < state.revision || head.revision < known_head_revision;
                 let is_continuous = history == state.history && !has_gone_back;
-                let is_intact =
-                    history > 0 && head.revision > 0 && (is_continuous || history > state.history);
+                let is_intact = history > 0
+                    && head.revision > 0
+                    && (is_continuous || history > state.history)
+                    && (state.history > 0 || (history, head.revision) >= cached_version);
                 if is_intact && format_version == FORMAT_VERSION {
                     if !is_continuous {
                         (state.cursor, state.head_revision) = (None, 0);
@@ -254,8 +257,8 @@ impl Syncer {
                 // For a node that has seen the current format, an older one shows a restore.
                 if !is_intact || state.history > 0 {
                     // The clock only makes it likely that a node without a history raises it at once.
-                    history =
-                        (io.get_time().as_millis() as u64).max(history.max(state.history) + 1);
+                    let last_history = history.max(state.history).max(cached_version.0);
+                    history = (io.get_time().as_millis() as u64).max(last_history + 1);
                     writes.extend(build_head_writes(io.generate_id()));
                 }
                 // A repair migrates the keys of an older format.
@@ -309,7 +312,7 @@ impl Syncer {
             Some(cursor) => self.read_changes(cursor, head).await?.zip(Some(cursor)),
             None => None,
         };
-        let (catalog, cursor) = match changes {
+        let (mut catalog, cursor) = match changes {
             Some((entries, cursor)) => {
                 // The node merges hosts, so only changed ones are sent. The volumes are copied on write.
                 let mut catalog = applied_catalog;
@@ -330,6 +333,7 @@ impl Syncer {
                 (self.read_full_catalog(&cached).await?, cursor)
             }
         };
+        catalog.store_version = (self.state.borrow().history, head.revision);
         let applied_catalog = CatalogCopy { hosts: Arc::default(), ..catalog.clone() };
         if !catalog.hosts.is_empty() || !Arc::ptr_eq(&catalog.volumes, &cached.volumes) {
             io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;

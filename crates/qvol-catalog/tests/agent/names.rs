@@ -337,6 +337,26 @@ fn wipe_or_restore_does_not_give_the_name_to_a_duplicate_while_its_owner_is_down
 }
 
 #[test]
+fn restore_while_every_node_is_stopped_keeps_the_owner_of_a_shared_name() {
+    let (mut cluster, [old_volume, new_volume]) = reuse_lost_name();
+    let backup = cluster.store.clone();
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(CONVERGENCE_TIME);
+    let record = cluster.list_volumes()["disk"].clone();
+    cluster.create_volume(0, "other", &[]).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    let record = VolumeRecord { volume: old_volume, duplicates: Vec::new(), ..record };
+    cluster.kill_hosts(cluster.list_running_hosts());
+    cluster.store = backup;
+    let key = format!("{VOLUME_PREFIX}disk");
+    cluster.write_store(vec![(key, serde_json::to_string(&record).ok())]);
+    cluster.start_hosts(0..4);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    (0..4).for_each(|index| assert_name_is_refused(&mut cluster, index));
+    assert_eq!(cluster.list_volumes()["disk"].volume, new_volume);
+}
+
+#[test]
 fn wipe_keeps_a_duplicate_whose_hosts_are_down() {
     let (mut cluster, _) = reuse_lost_name();
     cluster.start_hosts(OLD_HOSTS);

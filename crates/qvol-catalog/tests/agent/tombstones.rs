@@ -89,7 +89,10 @@ fn restored_store_frees_the_name_of_a_forgotten_volume() {
     for is_unnoticed in [false, true] {
         let mut cluster = start_cluster(5);
         let backup = forget_volume(&mut cluster);
-        cluster.kill_hosts((0..5).filter(|_| is_unnoticed));
+        if is_unnoticed {
+            cluster.kill_hosts(0..5);
+            cluster.hosts.iter_mut().for_each(|host| host.disk.1.store_version = (0, 0));
+        }
         cluster.store = backup;
         cluster.start_hosts(0..5);
         cluster.run_for(CONVERGENCE_TIME);
@@ -155,7 +158,7 @@ fn freeing_a_name_deletes_no_replica_of_a_silent_host() {
 
 #[test]
 fn restored_create_intent_does_not_revive_a_forgotten_volume() {
-    for is_placed in [false, true] {
+    for (is_placed, is_stopped) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut cluster = start_cluster(4);
         let token = cluster.start_create(0, "disk", &[]);
         cluster.wait_until_intent_recorded();
@@ -167,7 +170,9 @@ fn restored_create_intent_does_not_revive_a_forgotten_volume() {
         cluster.delete_volume(0, "disk", false).unwrap();
         cluster.run_for(2 * CONVERGENCE_TIME);
         assert_eq!(count_host_tombstones(&mut cluster), 0);
+        cluster.kill_hosts((0..4).filter(|_| is_stopped));
         cluster.store = backup;
+        cluster.start_hosts(0..4);
         cluster.run_for(CONVERGENCE_TIME);
         assert_eq!(cluster.list_held_volumes().len(), 0);
         cluster.assert_converged();

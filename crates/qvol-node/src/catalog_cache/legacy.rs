@@ -75,5 +75,6 @@ pub(super) fn decode_catalog(magic: &[u8], mut body: &[u8]) -> Option<CatalogCop
         volumes: Arc::new(volumes),
         duplicates: Arc::new(duplicates),
         abandoned_volumes: Arc::new(abandoned_volumes),
+        ..CatalogCopy::default()
     })
 }

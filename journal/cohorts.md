@@ -69,6 +69,9 @@ became lost, and the witness dropped the stamp as checked. The verdict advanced 
 | A contradicted disk never publishes its check | Stale stamps would occupy the witness's three unchecked entries for 64 starts |
 | The verdict is a vote if the disk holds a later vote of the cohort than the stamp | Chosen. An old machine lacks its successor's latest stamp, so it casts none. If the successor has not voted yet, late evidence can cost it a rebuild |
 
+One case stays open (`a_check_by_one_fork_does_not_clear_the_evidence_against_another`). A fork that also lacks the superseding stamp casts no vote, and the witness still drops the older one.
+The heartbeat would have to say which of its stamps the disk holds.
+
 ## Checks
 
 Eleven rules were each broken in turn, in a temporary build, and `rollback_evidence.rs` failed for every one: positions as a plain counter, a marker that is overwritten, only intact cohorts published,

@@ -420,6 +420,37 @@ fn a_restore_does_not_undo_the_verdict_on_a_superseded_stamp() {
     }
 }
 
+/// A known issue. The disk that checks the write's stamp also lacks the superseding one, so it casts no vote.
+#[test]
+#[should_panic(expected = "the replica that lacks the write is intact")]
+fn a_check_by_one_fork_does_not_clear_the_evidence_against_another() {
+    run_divergent_scenario(5, |cluster| {
+        let other_volume = cluster.create_volumes(16 * 4096, &[vec![B, C, D]])[0];
+        let client = isolate_c(cluster);
+        let member = cluster.get_member(C);
+        let [first, second] = [(); 2].map(|()| cluster.take_snapshot(C).unwrap());
+        write_and_stop_a(cluster, client);
+        cluster.restore_snapshot(first);
+        let volume = cluster.get_config(VOLUME).volume;
+        cluster.intercept(Action::Drop, ANY, ANY, move |message| {
+            matches!(message, Message::ToReplica(address, _) if address.volume == volume)
+        });
+        start_nodes(cluster, &[B, C]);
+        let other_client = cluster.add_client(B, other_volume);
+        cluster.write(other_client, X);
+        cluster.run_for(WITNESS_TIME);
+        cluster.cut_power(B);
+        cluster.run_for(WITNESS_TIME);
+        let fork = cluster.take_snapshot(C).unwrap();
+        cluster.restore_without_reboot(second, false);
+        start_nodes(cluster, &[A, C]);
+        cluster.restore_without_reboot(fork, false);
+        start_nodes(cluster, &[C]);
+        let is_intact = get_condition(cluster, member) == Some(ReplicaCondition::Intact);
+        assert!(!is_intact, "the replica that lacks the write is intact");
+    });
+}
+
 /// Restarts C, and creates a pending replica there before any other has voted.
 fn create_replica_in_new_start(cluster: &mut Cluster, volume: VolumeId) {
     cluster.restart(C);

@@ -77,12 +77,12 @@ def list_rust_jobs() -> Iterator[Job]:
 
 
 def list_regression_jobs() -> Iterator[Job]:
-    command = [sys.executable, "-B", str(ROOT / "tests/regressions/run.py")]
-    for case in json.loads(read_output([*command, "--describe"])):
+    command = [sys.executable, "-B", str(ROOT / "tests/regressions/case.py")]
+    for case in json.loads(read_output(command)):
         yield Job(
             f"regressions/{case['subsystem']}/{case['name']}",
             Kind.EXCLUSIVE if case["core_count"] > 2 else Kind.SHARED,
-            [*command, "--in-namespaces", case["name"]],
+            [*command, case["name"]],
             core_count=case["core_count"],
             timeout=case["timeout"],
             is_expected_failure=case["is_expected_failure"],

@@ -7,7 +7,8 @@ use std::time::Duration;
 use arbitrary::{Result, Unstructured};
 use qvol_core::*;
 use qvol_storage::{
-    MappedEngine, EngineOptions, FileId, OpenError, SectorDefect, SimulatedDisk, SimulatedDiskOptions,
+    EngineOptions, FileId, MappedEngine, OpenError, SectorDefect, SimulatedDisk,
+    SimulatedDiskOptions,
 };
 
 const REPLICA: ReplicaId = ReplicaId(1);

@@ -137,6 +137,8 @@ def reconnect_throttled_client(
     time.sleep(0.3)
     recorder.read_volumes([client])
     client.is_generating = True
+    # Only a connection that has written can release the role.
+    nemesis.wait_for_reply(client)
 
 
 def close_throttled_connections(nemesis: Nemesis, volume: str) -> None:

@@ -37,10 +37,9 @@ variants each have a counterexample. Those are the scenarios in `weaker_rules.rs
 - 0.2.0 stored `NAME@ID` and `NAME:VOLUME_ID@ID` over TCP alike. Converting both to guests would let a handover drop a tool's fence, and lock a `NAME@ID` writer out.
   Converting both to tools would let a guest that has only read start with outdated memory. So each record gets the kind that is stricter for it.
 - `NBD_CMD_DISC` on any later number also seemed safe for `NAME@ID`, whose reconnection is not recorded until it writes. But `qemu-img info` with the same name has such a number. It released
-  the role of the connected writer, so a handover fenced nobody, and that writer then replaced its successor's data. Only the recorded frontend can tell the two apart, so only its report counts.
-  A tool that reconnects through another frontend and writes no more keeps the role, which is the safe error.
-  That frontend cannot tell either after its restart, because an idle QEMU reconnects only for a request. Releasing only on a connection that has written closes this, but leaves the role
-  with every tool that reconnects and writes no more. The audit's throttled client is one.
+  the role of the connected writer, so a handover fenced nobody, and that writer then replaced its successor's data. The first fix trusted the recorded frontend to tell the two apart. It cannot after its restart,
+  because an idle QEMU reconnects only for a request, and a plain TCP writer lost its role in the same way. So only a connection that has written releases such a role.
+  A tool that reconnects and writes no more keeps the role, which is the safe error.
 - One record stands for all plain readers of a session, and names one of them. That one's exit ended the record, if the controller's check was answered while the session's reports were lost or had
   not found a new controller. A delete then succeeded under the others. The answer now says whether any plain tool is connected.
 - The model gives a process one connection. QEMU opens a second when its disk is plugged in twice, and that becomes the recorded one. Its `NBD_CMD_DISC` ended the guest, whose first

@@ -31,12 +31,18 @@ fn a_guest_that_disconnects_before_it_writes_gives_up_the_role() {
 }
 
 #[test]
-fn a_tool_with_an_id_gives_up_the_role_on_a_connection_that_has_not_written() {
+fn a_tool_with_an_id_gives_up_the_role_only_on_a_connection_that_has_written() {
     run_scenario_with(build_options(), |cluster| {
-        let tool =
-            start_writer(cluster, A, ClientIdentity { is_pinned: false, ..build_tcp_guest(1, 10) });
+        let identity = ClientIdentity { is_pinned: false, ..build_tcp_guest(1, 10) };
+        let tool = start_writer(cluster, A, identity);
         cluster.restart(A);
         cluster.read(tool, X);
+        cluster.disconnect_client(tool);
+        cluster.run_for(TIMEOUT);
+        assert!(cluster.get_config(VOLUME).writer.has_holder());
+
+        let tool = connect_as(cluster, A, identity);
+        assert!(cluster.time_write(tool, X) < PROMPT);
         cluster.disconnect_client(tool);
         cluster.run_until(PROMPT, |world| !world.get_config(VOLUME).writer.has_holder());
     });

@@ -53,8 +53,37 @@ fn a_reader_with_a_tools_id_does_not_end_the_role_of_the_connected_tool() {
             cluster.run_for(TIMEOUT);
             assert!(is_holder(cluster, tool), "{reader_node}, {has_reconnected}");
 
+            if has_reconnected {
+                // A write records the new connection.
+                write_with_resends(cluster, tool, X);
+            }
             cluster.disconnect_client(tool);
             cluster.run_until(PROMPT, |world| !world.get_config(VOLUME).writer.has_holder());
+        });
+    }
+}
+
+#[test]
+fn a_reader_with_a_tools_identity_does_not_end_the_role_of_the_disconnected_tool() {
+    let build_tool = |is_tcp| qvol_sim::ClientIdentity {
+        is_pinned: false,
+        ..qvol_sim::ClientIdentity::for_guest(1, D, is_tcp)
+    };
+    let plain = qvol_sim::ClientIdentity { machine: Some(10), ..PLAIN_TCP };
+    for identity in [build_tool(false), build_tool(true), plain] {
+        run_scenario_with(build_options(), |cluster| {
+            let tool = start_writer(cluster, D, identity);
+            cluster.set_lazy_reconnection(tool);
+            cluster.restart(D);
+            let reader = connect_as(cluster, D, identity);
+            cluster.read(reader, Z);
+            cluster.disconnect_client(reader);
+            cluster.run_for(TIMEOUT);
+            assert!(!cluster.is_connected(tool) && is_holder(cluster, tool), "{identity:?}");
+
+            hand_over(cluster);
+            let write = cluster.start_write(tool, X);
+            assert_eq!(cluster.wait_for_outcome(write), REFUSED);
         });
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{connections::RoleView, queue::RequestQueue};
+use super::queue::RequestQueue;
 use crate::{
     Access, CloseKind, ConnectionId, ConnectionNumber, Departure, Event, NumberedConnection,
     context::Context, protocol::session::WRITER_FLOW_BIT,
@@ -94,19 +94,12 @@ impl Connection {
     }
 
     /// Whether this connection shows that the client of `departure` has not left.
-    pub fn cancels_departure(&self, departure: &Departure, view: RoleView<'_>) -> bool {
-        let NumberedConnection { client, number, .. } = &self.identity;
-        if self.is_opening() || !client.may_be(&departure.client) {
-            return false;
-        } else if client.get_process().is_some() {
-            return true;
-        } else if client.is_plain() {
-            // Over TCP, one that has never written may belong to another process at that address.
-            return self.has_sent_write;
-        }
-        // The departure is that of a reader with the holder's ID.
-        let holder = view.config.writer.find_holder(client);
-        holder.is_some_and(|it| departure.connection > it.connection && *number >= it.connection)
+    pub fn cancels_departure(&self, departure: &Departure) -> bool {
+        let client = &self.identity.client;
+        // Over TCP, a plain connection that has never written may belong to another process.
+        let is_same_writer =
+            client.get_process().is_some() || (client.is_plain() && self.has_sent_write);
+        !self.is_opening() && client.may_be(&departure.client) && is_same_writer
     }
 
     /// Closes the connection without a reply, so that a client that is still there reconnects.
@@ -122,6 +115,8 @@ impl Connection {
         let is_disconnect = kind == CloseKind::Disconnected;
         let has_ended = match self.phase {
             Phase::Opening { .. } => false,
+            // It may belong to another process at the address of a writer that has not reconnected.
+            _ if client.is_plain() && client.is_remote() && !self.has_sent_write => false,
             _ if client.is_plain() => kind != CloseKind::Lost || self.phase == Phase::Closing,
             _ => is_disconnect,
         };

@@ -286,7 +286,7 @@ impl Connections {
         let mut needs_access = false;
         if !has_orphaned_writes {
             let is_connected = |departure: &Departure| {
-                self.connections.values().any(|it| it.cancels_departure(departure, view))
+                self.connections.values().any(|it| it.cancels_departure(departure))
             };
             self.departures.start_reports(view, is_connected);
             needs_access = self.departures.list_reported().next().is_some();

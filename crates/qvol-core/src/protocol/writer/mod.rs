@@ -103,12 +103,7 @@ impl Departure {
                         && self.client.is_remote()
                         && record.session == session
                 }
-                // A tool's connection is recorded only when it writes. A later one may belong to
-                // another process, and only the recorded frontend sees whether the tool is connected.
-                (ClientName::Proxied(_), false) if self.connection > record.connection => {
-                    record.session.frontend == session.frontend
-                }
-                // On an earlier connection, NBD_CMD_DISC may be a delayed request of another process.
+                // On an earlier or a later connection, NBD_CMD_DISC may be that of another process.
                 _ => self.connection == record.connection,
             }
     }
@@ -163,12 +158,8 @@ impl WriterState {
         !self.holders.is_empty()
     }
 
-    pub fn find_holder(&self, client: &ClientId) -> Option<&ClientRecord> {
-        find_record(&self.holders, client)
-    }
-
     pub fn is_holder(&self, client: &ClientId) -> bool {
-        self.find_holder(client).is_some()
+        find_record(&self.holders, client).is_some()
     }
 
     pub fn is_fenced(&self, client: &ClientId) -> bool {

@@ -136,9 +136,12 @@ def reconnect_throttled_client(
     # Without the limit, any write that is still queued takes effect at once.
     time.sleep(0.3)
     recorder.read_volumes([client])
+    # The client may have reconnected since its last write, and only a connection that has written
+    # releases the role. This follows the read, so it hides no late write.
+    with recorder.lock:
+        client.queued.append(("write", sectors[:SECTORS_PER_BLOCK], False))
+    recorder.stop_requests(client)
     client.is_generating = True
-    # Only a connection that has written can release the role.
-    nemesis.wait_for_reply(client)
 
 
 def close_throttled_connections(nemesis: Nemesis, volume: str) -> None:

@@ -135,6 +135,10 @@ impl Client {
 
     /// Returns the export name of the next guest.
     pub fn hand_over_volume(&self, selector: &VolumeSelector) -> ApiResult<GuestExport> {
+        // The guest's host is often cut off from its peers, and may be the node that answers first.
+        if self.get_version(selector).is_ok_and(|read| read.version.is_none()) {
+            self.preferred_index.fetch_add(1, Ordering::Relaxed);
+        }
         self.block_on(writer_commands::hand_over_volume(self, selector))
     }
 

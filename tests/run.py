@@ -55,7 +55,13 @@ def list_usable_cores() -> list[int]:
 
 def main() -> None:
     options = parse_arguments()
-    all_jobs = [*list_rust_jobs(), *list_regression_jobs(), *list_tool_jobs()]
+    all_jobs = [*list_regression_jobs(), *list_tool_jobs()]
+    # Listing the Rust tests builds them all.
+    script_suites = ("regressions/", "audit/", "benchmarks/")
+    if options.record or not all(
+        it.startswith(script_suites) for it in options.filters or [""]
+    ):
+        all_jobs[:0] = list_rust_jobs()
     jobs = [
         job
         for job in all_jobs

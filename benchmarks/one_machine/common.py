@@ -56,11 +56,15 @@ def parse_metrics(text: str) -> dict[str, float]:
     return {name: float(value) for name, _, value in samples}
 
 
+def read_start_ticks(pid: int) -> int:
+    """Return the clock ticks from the boot until the process was forked."""
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19])
+
+
 def read_start_time(pid: int) -> float:
     """Return the Unix time at which the process was forked."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     boot_time = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
-    return boot_time + int(fields[19]) / os.sysconf("SC_CLK_TCK")
+    return boot_time + read_start_ticks(pid) / os.sysconf("SC_CLK_TCK")
 
 
 def build_parser(description: str | None) -> argparse.ArgumentParser:

@@ -20,7 +20,14 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from common import Cluster, build_parser, parse_metrics, read_start_time, run_scenario
+from common import (
+    Cluster,
+    build_parser,
+    parse_metrics,
+    read_start_ticks,
+    read_start_time,
+    run_scenario,
+)
 from processes import BenchmarkError, read_cpu_seconds, run_server, wait_until
 from summarize import Report, format_distribution
 
@@ -126,15 +133,45 @@ class Storm:
             time.sleep(LOAD_SECONDS)
             self.cluster.run("dev", "node", "kill", *self.nodes)
 
-    def restart_nodes(self, placement: dict[str, set[str]]) -> float:
+    def release_nodes_at_once(self) -> float:
+        """Fork every node, then let all run `qvol` at one instant. Return its Unix time."""
+        directory = self.cluster.directory
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text()
+        run_inode = (directory / "run").stat().st_ino
+        read_end, write_end = os.pipe()
+        for name in self.nodes:
+            credentials = directory / f"nodes/{name}/credentials"
+            command = self.cluster.build_command("node", "--credentials", credentials)
+            with open(directory / f"logs/{name}.log", "a") as log:
+                pid = subprocess.Popen(
+                    ["sh", "-c", 'read -r _; exec "$@"', "-", *command],
+                    cwd=directory,
+                    stdin=read_end,
+                    stdout=log,
+                    stderr=log,
+                    process_group=0,
+                ).pid
+            # With this file, `qvol dev` manages the process as one of its own.
+            identity = f"{pid}\n{read_start_ticks(pid)}\n{run_inode}\n{boot_id}"
+            (directory / f"run/{name}.pid").write_text(identity)
+        os.close(read_end)
+        release_time = time.time()
+        os.close(write_end)
+        return release_time
+
+    def restart_nodes(self, placement: dict[str, set[str]], is_at_once: bool) -> float:
         """Return the longest time from a majority's start to an acknowledged write."""
         options = ("--reconnect", "fast", "--read-percent", 50)
         with ThreadPoolExecutor() as executor:
             boot = executor.submit(
                 self.cluster.run_bench, *self.build_load_options(LOAD_SECONDS), *options
             )
+            release_time = 0.0
             with print_duration("start every node"):
-                self.cluster.run("dev", "node", "start", *self.nodes)
+                if is_at_once:
+                    release_time = self.release_nodes_at_once()
+                else:
+                    self.cluster.run("dev", "node", "start", *self.nodes)
             with print_duration("then until `status` shows everything healthy"):
                 wait_until("every volume is healthy", self.cluster.is_healthy)
             report = boot.result()
@@ -145,7 +182,7 @@ class Storm:
         for (name, frontend), volume in zip(self.frontends.items(), report["volumes"]):
             majority_start = sorted(starts[host] for host in placement[name])[1]
             # A guest cannot write before its own host's node has started either.
-            since = max(majority_start, starts[frontend])
+            since = max(majority_start, starts[frontend], release_time)
             delays.append(volume["first_write_unix_time"] - since)
         print(f"seconds to writable: {format_distribution(delays)}")
         print(f"longest stall after that: {report['longest_stall_ms']:.0f} ms")
@@ -234,7 +271,9 @@ class Storm:
         print(f"idle resident MiB by node: {format_distribution(sizes)}")
 
 
-def run_storm(cluster: Cluster, node_count: int, volumes_per_node: int) -> None:
+def run_storm(
+    cluster: Cluster, node_count: int, volumes_per_node: int, is_at_once: bool
+) -> None:
     rack_count = max(node_count // HOSTS_PER_RACK, MIN_RACK_COUNT)
     try:
         with print_duration(f"start {node_count} new nodes in {rack_count} racks"):
@@ -247,7 +286,7 @@ def run_storm(cluster: Cluster, node_count: int, volumes_per_node: int) -> None:
         wait_until("the new volumes are healthy", cluster.is_healthy)
         placement = storm.get_placement()
         storm.kill_everything()
-        longest_delay = storm.restart_nodes(placement)
+        longest_delay = storm.restart_nodes(placement, is_at_once)
         storm.verify_writes()
         storm.time_reports()
         storm.move_replicas(placement)
@@ -267,6 +306,9 @@ def main() -> int:
     parser = build_parser(__doc__)
     parser.add_argument("--nodes", type=int, default=600, help="node processes")
     parser.add_argument("--volumes-per-node", type=int, default=15, help="guest disks")
+    parser.add_argument(
+        "--at-once", action="store_true", help="release all nodes at one instant"
+    )
     parser.add_argument("--log-directory", type=Path, help="where to keep node logs")
     arguments = parser.parse_args()
     program = (arguments.qvol.resolve(),)
@@ -274,7 +316,9 @@ def main() -> int:
     def run_in_directory(directory: Path) -> None:
         cluster = Cluster(directory, program)
         try:
-            run_storm(cluster, arguments.nodes, arguments.volumes_per_node)
+            run_storm(
+                cluster, arguments.nodes, arguments.volumes_per_node, arguments.at_once
+            )
         finally:
             logs = directory / "logs"
             if arguments.log_directory and logs.exists():

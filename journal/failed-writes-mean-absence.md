@@ -33,5 +33,9 @@ On the simulated disk, acknowledged blocks were corrupt after the checkpoint. Th
 | Every growth, beside a write-back of over 2 s | The write-back was repeated for ever, and nothing reported it | It counts as a failure of the write-back, so the replicas are replaced |
 | The sync of a punch or growth, with `ENOSPC` or `ENOMEM` | By reading: no repetition | It is a device failure. No test |
 
-**Left.** Completions are unordered. If a failure is reported only after the success of a later sync, the checkpoint or the staged payload has already counted as durable.
-A fix is to accept a sync only once every flush that overlapped it has completed. That delays each checkpoint and each staged write, and has not been measured.
+**Completions are unordered.** A failure that was reported only after the success of a later sync found the checkpoint or the staged payload already counted as durable.
+`SyncBarrier` now reports a successful sync only once every flush that started before its completion has completed, so the rules above see the failure first.
+A large durable payload is written as pieces and a sync, and used to ignore other requests' failures. It is now checked like the others.
+
+A single write with `RWF_DSYNC` is not held. It would make each commit wait for punches and allocations, and a device that loses such a write has broken its own acknowledgement,
+which `docs/storage.md` treats as damage. The delay of the held syncs was not measured on a device.

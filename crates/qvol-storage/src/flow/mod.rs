@@ -7,6 +7,7 @@ mod credit;
 mod scheduler;
 mod split_write;
 mod staging;
+mod sync_barrier;
 mod window;
 
 pub use self::{

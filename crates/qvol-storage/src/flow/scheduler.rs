@@ -4,8 +4,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use qvol_core::{Priority, REQUEST_COST, Weight, flow::Scheduler};
 
-use super::window::{DeviceState, MAX_LATENCY, Window};
-use crate::{Disk, DiskResult, Request};
+use super::{
+    sync_barrier::SyncBarrier,
+    window::{DeviceState, MAX_LATENCY, Window},
+};
+use crate::{Disk, DiskResult, Request, Response};
 
 /// A guest counts as active for this long after a request, so that its next one finds a short queue.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -108,6 +111,7 @@ pub struct IoScheduler<D> {
     requests: Vec<Option<Tracked>>,
     queue: Scheduler<IoClass, (usize, Request)>,
     window: Window,
+    sync_barrier: SyncBarrier,
     in_flight_cost: u64,
     /// The start time and tag of each light or log request in flight.
     urgent_requests: BTreeSet<(Duration, usize)>,
@@ -132,6 +136,7 @@ impl<D: Disk> IoScheduler<D> {
             requests: Vec::new(),
             queue: Scheduler::default(),
             window: Window::default(),
+            sync_barrier: SyncBarrier::default(),
             in_flight_cost: 0,
             urgent_requests: BTreeSet::new(),
             light_request_count: 0,
@@ -236,8 +241,20 @@ impl<D: Disk> IoScheduler<D> {
         self.disk.wait_for_completion();
     }
 
-    /// As [`Disk::pop_completion`].
+    /// As [`Disk::pop_completion`], in the order that [`SyncBarrier`] requires.
     pub fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {
+        loop {
+            if let Some(tag) = self.sync_barrier.pop_sync() {
+                return Some((tag, Ok(Response::Done)));
+            }
+            let (tag, result) = self.pop_disk_completion()?;
+            if !self.sync_barrier.record_completion(tag, result.is_ok()) {
+                return Some((tag, result));
+            }
+        }
+    }
+
+    fn pop_disk_completion(&mut self) -> Option<(usize, DiskResult)> {
         let (tag, result) = self.disk.pop_completion()?;
         let request = self.requests[tag].take().expect("a completed request was started");
         let latency = self.now.saturating_sub(request.start_time);
@@ -299,6 +316,7 @@ impl<D: Disk> IoScheduler<D> {
             }
         }
         self.is_freeing |= tracked.kind == Kind::Free;
+        self.sync_barrier.record_start(tag, &request);
         self.disk.start(tag, request);
     }
 }

@@ -29,10 +29,11 @@ pub enum Purpose {
 }
 
 pub enum StagingIo {
-    /// If the write is not durable, `unsynced` has its file and the count of failures before it.
+    /// `unsynced_file` is set if the write is not durable. `failure_count` is that at its start.
     Write {
         write: StagedWrite,
-        unsynced: Option<(FileId, u64)>,
+        unsynced_file: Option<FileId>,
+        failure_count: u64,
     },
     Sync,
 }

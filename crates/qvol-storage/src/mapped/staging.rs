@@ -30,15 +30,18 @@ impl StagedWriter {
     /// Returns whether there was a write to start. See [`Stager::pop_write`].
     pub fn start_write(&mut self, stager: &mut Stager, requests: &mut Requests) -> bool {
         let Some((write, mut request)) = stager.pop_write() else { return false };
-        let mut unsynced = None;
+        let (mut unsynced_file, failure_count) = (None, self.failure_count);
         // A sole writer is spared the second request.
         if let Request::Write { file, is_durable, .. } = &mut request
             && self.write_count > 0
         {
-            (*is_durable, unsynced) = (false, Some((*file, self.failure_count)));
+            (*is_durable, unsynced_file) = (false, Some(*file));
         }
         self.write_count += 1;
-        requests.push((Purpose::Stage(StagingIo::Write { write, unsynced }), request));
+        requests.push((
+            Purpose::Stage(StagingIo::Write { write, unsynced_file, failure_count }),
+            request,
+        ));
         true
     }
 
@@ -51,10 +54,12 @@ impl StagedWriter {
 
     pub fn finish_io(&mut self, stager: &mut Stager, io: StagingIo, is_success: bool) {
         match io {
-            StagingIo::Write { write, unsynced } => {
+            StagingIo::Write { write, unsynced_file, failure_count } => {
                 self.write_count -= 1;
-                match unsynced.filter(|_| is_success) {
-                    Some((file, failure_count)) => self.unsynced.push((file, write, failure_count)),
+                // A large durable write consists of unsynced pieces and a sync.
+                let is_success = is_success && failure_count == self.failure_count;
+                match unsynced_file.filter(|_| is_success) {
+                    Some(file) => self.unsynced.push((file, write, failure_count)),
                     None => stager.finish_write(&write, is_success),
                 }
             }

@@ -18,45 +18,64 @@ use crate::{
 
 const DATA: FileId = FileId::Data(0);
 const SEED_COUNT: u64 = 8;
+/// Longer than the rest of a checkpoint takes.
+const REPORT_DELAY: Duration = Duration::from_secs(5);
 
-/// Holds the first request that `is_failing` accepts until `synced_file` is synced. That request
-/// then fails and drops the file's unsynced writes, and the sync succeeds.
+/// Holds a request that `is_failing` accepts until `synced_file` is synced. That request then fails
+/// and drops the file's unsynced writes, and the sync succeeds.
+///
+/// The engine waits for a request that overlaps any other sync, so such a request runs normally.
 struct DroppingDisk {
     disk: SimulatedDisk,
     is_failing: fn(&Request) -> bool,
     synced_file: FileId,
-    /// Whether the failure is reported after the sync's success, as by a slow worker thread.
-    is_reported_late: bool,
-    held_tag: Option<usize>,
-    sync_tag: Option<usize>,
+    /// From the drop to the report of the failure, as by a slow worker thread.
+    report_delay: Option<Duration>,
+    held: Option<(usize, Request)>,
+    failing_tag: Option<usize>,
+    has_dropped_writes: bool,
+    has_unsynced_bitmaps: bool,
+    sync_tags: Vec<usize>,
     failures: VecDeque<(usize, DiskResult)>,
 }
 
 impl DroppingDisk {
-    fn report_failure(&mut self) {
-        self.failures
-            .extend(self.held_tag.take().map(|tag| (tag, Err(fail_if(true).unwrap_err()))));
+    fn drop_writes(&mut self, tag: usize) {
+        self.disk.fail_next_syncs(1);
+        self.disk.run_blocking(Request::Sync { file: self.synced_file }).unwrap_err();
+        self.has_dropped_writes = true;
+        match self.report_delay {
+            Some(duration) => {
+                self.failing_tag = Some(tag);
+                self.disk.start(tag, Request::Sleep { duration });
+            }
+            None => self.failures.push_back((tag, Err(fail_if(true).unwrap_err()))),
+        }
     }
 }
 
 impl Disk for DroppingDisk {
     fn start(&mut self, tag: usize, request: Request) {
-        if self.held_tag.is_none() && self.sync_tag.is_none() && (self.is_failing)(&request) {
-            self.held_tag = Some(tag);
+        if self.held.is_none()
+            && !self.has_dropped_writes
+            && self.sync_tags.is_empty()
+            && self.has_unsynced_bitmaps == (self.synced_file == FileId::Space)
+            && (self.is_failing)(&request)
+        {
+            self.held = Some((tag, request));
             return;
         }
         match request {
-            Request::Sync { file } if self.held_tag.is_some() && file == self.synced_file => {
-                self.disk.fail_next_syncs(1);
-                self.disk.run_blocking(Request::Sync { file }).unwrap_err();
-                self.sync_tag = Some(tag);
-                if !self.is_reported_late {
-                    self.report_failure();
+            Request::Sync { file } => {
+                self.sync_tags.push(tag);
+                self.has_unsynced_bitmaps &= file != FileId::Space;
+                match self.held.take() {
+                    Some((held_tag, _)) if file == self.synced_file => self.drop_writes(held_tag),
+                    Some((held_tag, held_request)) => self.disk.start(held_tag, held_request),
+                    None => {}
                 }
             }
-            Request::Write { file: FileId::Space, .. } if self.sync_tag.is_some() => {
-                self.report_failure();
-            }
+            Request::Write { file: FileId::Space, .. } => self.has_unsynced_bitmaps = true,
             _ => {}
         }
         self.disk.start(tag, request);
@@ -69,7 +88,10 @@ impl Disk for DroppingDisk {
     }
 
     fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {
-        self.failures.pop_front().or_else(|| self.disk.pop_completion())
+        let (tag, result) = self.failures.pop_front().or_else(|| self.disk.pop_completion())?;
+        self.sync_tags.retain(|sync_tag| *sync_tag != tag);
+        let is_failing = self.failing_tag.take_if(|failing_tag| *failing_tag == tag).is_some();
+        Some((tag, fail_if(is_failing).and(result)))
     }
 
     fn run_blocking(&mut self, request: Request) -> DiskResult {
@@ -111,15 +133,17 @@ fn check_dropped_writes(
     is_reported_late: bool,
 ) {
     for seed in 0..SEED_COUNT {
-        let (held_tag, sync_tag, failures) = Default::default();
         let disk = DroppingDisk {
             disk: SimulatedDisk::new(seed, <_>::default()),
             is_failing: |_| false,
             synced_file,
-            is_reported_late,
-            held_tag,
-            sync_tag,
-            failures,
+            report_delay: is_reported_late.then_some(REPORT_DELAY),
+            held: None,
+            failing_tag: None,
+            has_dropped_writes: false,
+            has_unsynced_bitmaps: false,
+            sync_tags: Vec::new(),
+            failures: VecDeque::new(),
         };
         let mut harness = Harness::open(disk, EngineOptions::for_simulation());
         harness.create_replica(FIRST).unwrap();
@@ -141,15 +165,16 @@ fn check_dropped_writes(
             harness.commit_entries(SECOND, index);
             let position = harness.request_sync();
             harness.run_until(|harness| {
-                harness.get_disk().held_tag.is_some()
-                    || (harness.get_durable_position() >= position && harness.has_credit())
+                harness.get_disk().has_dropped_writes
+                    || (harness.get_durable_position() >= position
+                        && harness.has_credit()
+                        && harness.get_disk().held.is_none())
             });
-            if harness.get_disk().held_tag.is_some() {
+            if harness.get_disk().has_dropped_writes {
                 break;
             }
-            assert!(index < 1000 && harness.get_disk().sync_tag.is_none(), "no request is held");
+            assert!(index < 1000, "no request is held");
         }
-        harness.run_until(|harness| harness.get_disk().sync_tag.is_some());
         // A later checkpoint could write the same pages again.
         let backlog_bytes = harness.get_backlog_bytes();
         harness.run_until(|harness| harness.get_backlog_bytes() < backlog_bytes);
@@ -169,6 +194,10 @@ fn is_growth(request: &Request) -> bool {
     matches!(request, Request::Preallocate { file: DATA, .. })
 }
 
+fn is_wal_write(request: &Request) -> bool {
+    matches!(request, Request::Write { file: FileId::Wal, .. })
+}
+
 #[test]
 fn failed_growth_during_a_write_back_loses_nothing() {
     check_dropped_writes(is_growth, DATA, false);
@@ -176,23 +205,23 @@ fn failed_growth_during_a_write_back_loses_nothing() {
 
 #[test]
 fn failed_wal_write_during_a_write_back_loses_nothing() {
-    let is_failing =
-        |request: &Request| matches!(request, Request::Write { file: FileId::Wal, .. });
-    check_dropped_writes(is_failing, DATA, false);
+    check_dropped_writes(is_wal_write, DATA, false);
 }
 
 #[test]
-fn failed_extension_of_the_bitmaps_during_their_write_leaks_nothing() {
-    let is_failing =
-        |request: &Request| matches!(request, Request::Preallocate { file: FileId::Space, .. });
-    check_dropped_writes(is_failing, FileId::Space, false);
+fn failed_wal_write_during_the_write_of_the_bitmaps_leaks_nothing() {
+    check_dropped_writes(is_wal_write, FileId::Space, false);
+    check_dropped_writes(is_wal_write, FileId::Space, true);
 }
 
-/// An expected failure. See `journal/failed-writes-mean-absence.md`.
 #[test]
-#[should_panic(expected = "a checkpoint has passed dropped writes")]
 fn failed_growth_that_is_reported_after_the_write_backs_sync_loses_nothing() {
     check_dropped_writes(is_growth, DATA, true);
+}
+
+#[test]
+fn failed_wal_write_that_is_reported_after_the_write_backs_sync_loses_nothing() {
+    check_dropped_writes(is_wal_write, DATA, true);
 }
 
 #[test]

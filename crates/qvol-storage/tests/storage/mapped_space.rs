@@ -62,7 +62,10 @@ pub fn write_blocks(
 }
 
 fn write_mebibytes(harness: &mut Harness, replica: ReplicaId, count: u64, seed: u64) {
-    (0..4 * count).for_each(|index| harness.write(replica, index * 64..(index + 1) * 64, seed));
+    for index in 0..4 * count {
+        harness.run_until(|harness| harness.has_credit());
+        harness.write(replica, index * 64..(index + 1) * 64, seed);
+    }
 }
 
 /// Returns the bytes that `run` reads and writes.

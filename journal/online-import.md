@@ -70,7 +70,8 @@ A second review found three more stalls:
 - **The map's growth stopped the import of a full disk.** Each chunk frees as much data as it copies, but the map grows, and the table was freed only at the end. With `wal_size` 4 MiB and
   writes of 4 KiB, it stopped after 80 MiB of 233, and also after 80 of 416. The table's pages are now punched with their blocks. With writes of 32 KiB, the import stopped after 234 MiB of 416 before that change, and after 396 with it.
   That small WAL makes the map count twice, because a write-back reserves as many pages again, up to twice `wal_size`.
-  Blocks with a version each still need more than they free (`imports.small_writes_have_filled_the_disks`). The fix is to punch discarded blocks ahead of the cursor, which needs a record of what a checkpoint holds there.
+  Blocks with a version each still need more than they free (`imports.small_writes_have_filled_the_disks`). So a discard now removes whole pages from the summary, if its version is above theirs, and each checkpoint lists those that are still to be punched.
+  Without that list, a crash before the punch would keep the space until the import's end, which it might be needed to reach.
 - **The most complete replica of a full volume compared for ever,** because the others' resyncs had no space. A full disk now compares what a stale peer has.
 - **A block that was corrupt on all replicas held the turn, and status did not say which.** The advised move never ends then. Status now has the offset, and a discard of the block ends the wait.
 

@@ -1,14 +1,20 @@
 //! Frees the parts of the sparse files that no checkpoint refers to.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use qvol_core::{BLOCK_BYTES, ReplicaId, WalPosition};
 
 use super::table::PAGE_BLOCKS;
 use crate::{
-    DiskResult, FileId, Request, Response,
+    DiskResult, FileId, Request, Response, Side,
     flow::FreeStep,
-    mapped::{extensions::Extensions, replica::Replica},
+    mapped::{
+        extensions::{Extensions, RootFields},
+        replica::Replica,
+    },
     replica_log::Generation,
     state::State,
 };
@@ -31,7 +37,9 @@ pub struct Reclaimer {
     /// The file of the request in flight, and the end page if that is a punch.
     running: Option<(FileId, Option<u64>)>,
     /// Those of this start's last checkpoint. Until its first one, the WAL may refer to any file.
-    cursors: Option<BTreeMap<ReplicaId, u64>>,
+    roots: Option<BTreeMap<ReplicaId, RootFields>>,
+    /// The punches of one range of discarded pages, one for each block file.
+    discard_punches: Vec<(FileId, Range<u64>)>,
     /// The position of the last deletion of a replica, until it is durable.
     deletion_position: Option<WalPosition>,
     /// The bytes that each generation has copied, until it has a checkpoint.
@@ -77,8 +85,7 @@ impl Reclaimer {
         while let Some((_, bytes)) = self.copied_bytes.pop_front_if(|it| it.0 <= generation) {
             self.checkpointed_bytes += bytes;
         }
-        let roots = extensions.roots.iter();
-        self.cursors = Some(roots.filter_map(|(id, it)| Some((*id, it.import_cursor?))).collect());
+        self.roots = Some(extensions.roots.clone());
         self.queue.extend(self.files.keys());
     }
 
@@ -100,17 +107,34 @@ impl Reclaimer {
         step: FreeStep,
     ) -> Option<Request> {
         while let Some(&file) = self.queue.first() {
+            if let Some((file, pages)) = self.discard_punches.pop() {
+                let Some(progress) = self.files.get(&file) else { continue };
+                self.running = Some((file, Some(progress.punched_page)));
+                let ranges = Vec::from_iter(Some(pages.start * PAGE_BYTES..pages.end * PAGE_BYTES));
+                return Some(Request::Punch { file, ranges });
+            }
             let id = file.get_replica().expect("each sparse file belongs to a replica");
             let replica = state.replicas.get_mut(&id);
             let is_deleted = (replica.as_ref())
                 .is_none_or(|it| it.deletion_position.is_some_and(|at| at <= durable_position));
-            let cursor = self.cursors.as_ref().map_or(Some(0), |cursors| cursors.get(&id).copied());
+            let root = self.roots.as_ref().map(|roots| roots.get(&id));
+            let cursor = root.map_or(Some(0), |root| root?.import_cursor);
             let FileProgress { punched_page, removal_offset: offset } = self.files[&file];
             let Some(end_page) = cursor.filter(|_| !is_deleted).map(|it| it / PAGE_BLOCKS) else {
                 self.running = Some((file, None));
                 return Some(Request::RemoveStep { file, offset, length: step.max_bytes });
             };
             if let Some(source) = replica.and_then(|replica| replica.source.as_mut()) {
+                // A discard frees its space once a checkpoint holds it, as the cursor does.
+                let discarded_pages = (root.flatten())
+                    .and_then(|it| it.discarded_pages.intersection(&source.discarded_pages).next());
+                if let Some(Range { start, end }) = discarded_pages {
+                    let pages = start..end.min(start + step.max_bytes.div_ceil(PAGE_BYTES));
+                    source.discarded_pages.remove(pages.clone());
+                    self.discard_punches =
+                        Side::BOTH.map(|side| (FileId::Blocks(id, side), pages.clone())).into();
+                    continue;
+                }
                 // On a full disk, the table's space is what the map grows into. A start reads the
                 // page that was written last, so that one stays.
                 let (page_bytes, kept_page) = match file {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use qvol_core::{BLOCK_BYTES, LogIndex, ReplicaId};
+use rangemap::RangeSet;
 
 use super::{
     TABLE_ADDRESS,
@@ -18,8 +19,11 @@ use crate::{
         run::{Content, Run, merge_runs, merge_runs_with, push_run},
         store::Store,
     },
-    mutation::ReplicaMutation,
+    mutation::{Change, ChangeContent, ReplicaMutation},
 };
+
+/// Bounds a checkpoint's list of discarded pages. Any others are freed when the cursor passes them.
+const MAX_DISCARDED_RANGE_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub struct SparseSource {
@@ -27,6 +31,8 @@ pub struct SparseSource {
     pub cursor: u64,
     /// Before the cursor, it has only the pages whose blocks are still to be punched.
     pub(super) summary: Summary,
+    /// Pages that a discard has removed from `summary`, and whose blocks are still to be punched.
+    pub discarded_pages: RangeSet<u64>,
     pub(super) synced_files: SyncedFiles,
     write_counts: WriteCounts,
 }
@@ -43,6 +49,27 @@ impl SparseSource {
             (ReplicaMutation::AdvanceImport(block), Some(it)) => it.cursor = it.cursor.max(block),
             (ReplicaMutation::ClearDamage, Some(it)) => it.accept_damage(),
             _ => {}
+        }
+        slot.take_if(|source| source.get_blocks().is_empty());
+    }
+
+    /// Drops the whole pages that `change` discards. The tree has its version, so no lookup needs them.
+    pub fn apply_change(slot: &mut Option<Box<Self>>, change: &Change) {
+        let (Some(source), ChangeContent::Zero { .. }) = (slot.as_mut(), &change.content) else {
+            return;
+        };
+        let blocks = change.get_blocks();
+        let mut next_page = blocks.start.max(source.cursor).div_ceil(PAGE_BLOCKS);
+        while let Some(page) = source.summary.find_stored_page(next_page)
+            && page < blocks.end / PAGE_BLOCKS
+            && source.discarded_pages.len() < MAX_DISCARDED_RANGE_COUNT
+        {
+            next_page = page + 1;
+            let extent = source.summary.get_stored_extent(page);
+            if extent.is_some_and(|extent| extent.max_version < change.version) {
+                source.summary.remove_page(page);
+                source.discarded_pages.insert(page..next_page);
+            }
         }
         slot.take_if(|source| source.get_blocks().is_empty());
     }
@@ -153,12 +180,12 @@ pub fn accept_table_page(
 ) {
     let (id, index) = (page.subtree.replica, page.id.get_addresses().start - TABLE_ADDRESS);
     let Some(replica) = store.state.replicas.get_mut(&id) else { return };
-    // The import may have passed the page meanwhile, and the file may be gone.
+    // The import or a discard may have passed the page meanwhile, and the file may be gone.
     let Some(source) = replica.source.as_ref().filter(|it| it.cursor < page.end_block) else {
         return;
     };
-    let is_salvaged = (source.summary.get_stored_extent(index))
-        .is_some_and(|extent| extent.salvaged_pages & get_page_bit(index) != 0);
+    let Some(extent) = source.summary.get_stored_extent(index) else { return };
+    let is_salvaged = extent.salvaged_pages & get_page_bit(index) != 0;
     let min_write_count = source.write_counts.get_count(index);
     if !TablePage::view_mut(&mut bytes).verify(id, index, min_write_count) && !is_salvaged {
         store.defects.push((id, format!("page {index} of {} is unreadable", FileId::Table(id))));

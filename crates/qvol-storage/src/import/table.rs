@@ -1,6 +1,6 @@
 //! The format of a sparse replica's table, and of what a checkpoint holds about its files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_SIZE, BlockChecksum, Checksums, LogIndex, ReplicaId, compute_checksum};
@@ -217,9 +217,14 @@ impl Summary {
 
     /// Forgets the pages before `end_page`.
     pub fn remove_pages(&mut self, end_page: u64) {
-        while let Some(page) = self.find_stored_page(0).filter(|page| *page < end_page)
-            && let Some(mut entry) = self.extents.first_entry()
-        {
+        while let Some(page) = self.find_stored_page(0).filter(|page| *page < end_page) {
+            self.remove_page(page);
+        }
+    }
+
+    /// Forgets `page`, which is stored.
+    pub fn remove_page(&mut self, page: u64) {
+        if let btree_map::Entry::Occupied(mut entry) = self.extents.entry(page / EXTENT_PAGES) {
             let extent = entry.get_mut();
             let block_count = extent.data_block_count / extent.stored_pages.count_ones().max(1);
             extent.data_block_count -= block_count;

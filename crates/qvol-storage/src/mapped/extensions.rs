@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qvol_core::ReplicaId;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::replica::Replica;
@@ -29,6 +30,9 @@ pub struct RootFields {
     /// From this block on, the sparse files hold versions that the tree may lack.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub import_cursor: Option<u64>,
+    /// The pages after the cursor that nothing refers to, and whose blocks may not be punched yet.
+    #[serde(skip_serializing_if = "RangeSet::is_empty")]
+    pub discarded_pages: RangeSet<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,7 +51,8 @@ impl Extensions {
     pub fn new(state: &State<Replica>) -> Self {
         let roots = BTreeMap::from_iter(state.replicas.keys().filter_map(|&id| {
             let source = state.get_replica(id)?.source.as_ref()?;
-            Some((id, RootFields { import_cursor: Some(source.cursor) }))
+            let discarded_pages = source.discarded_pages.clone();
+            Some((id, RootFields { import_cursor: Some(source.cursor), discarded_pages }))
         }));
         Self {
             features: BTreeSet::from_iter((!roots.is_empty()).then_some(Feature::Import)),
@@ -61,6 +66,9 @@ impl Extensions {
         for (&id, fields) in &self.roots {
             if let Some(cursor) = fields.import_cursor {
                 state.apply(Mutation::Replica(id, ReplicaMutation::AdvanceImport(cursor)), 0);
+            }
+            if let Some(source) = state.replicas.get_mut(&id).and_then(|it| it.source.as_mut()) {
+                source.discarded_pages.clone_from(&fields.discarded_pages);
             }
         }
     }

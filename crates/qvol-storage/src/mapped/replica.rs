@@ -69,6 +69,7 @@ impl ReplicaState for Replica {
         }
         let overlay = &mut self.overlays.last_mut().expect("an overlay was just ensured").1;
         overlay.insert_change(assign_sparse_address(change).as_ref().unwrap_or(change));
+        SparseSource::apply_change(&mut self.source, change);
     }
 
     fn get_oldest_generation(&self) -> Option<Generation> {

@@ -4,9 +4,10 @@ use std::{cell::Cell, collections::BTreeMap, ops::Range};
 
 use fastrand::Rng;
 use qvol_core::{
-    BLOCK_BYTES, BlockContent, LogIndex, Query, QueryResult, ReplicaId, Storage, StorageError,
+    BLOCK_BYTES, BlockContent, BlockRun, LogIndex, Query, QueryResult, ReplicaId, Storage,
+    StorageError,
 };
-use qvol_storage::{DiskError, EngineOptions, FileId, MappedEngine, Request};
+use qvol_storage::{DiskError, EngineOptions, FileId, MappedEngine, Request, Side};
 use rangemap::RangeSet;
 
 use crate::{
@@ -195,6 +196,64 @@ fn import_needs_far_less_free_space_than_the_data_takes() {
     harness.import_all();
     harness.assert_versions(&sample.versions);
     assert_eq!(list_sparse_files(harness.get_disk()), []);
+}
+
+#[test]
+fn discard_ahead_of_the_cursor_frees_its_space_and_survives_a_crash_at_each_step() {
+    let count_blocks = |harness: &Harness, blocks: &Range<u64>| -> usize {
+        let count_side = |side| {
+            let bytes = harness.get_disk().read_file(FileId::Blocks(FIRST, side));
+            let chunks = (0..).zip(bytes.chunks(BLOCK_BYTES as usize));
+            chunks.filter(|it| blocks.contains(&it.0) && it.1.iter().any(|byte| *byte != 0)).count()
+        };
+        Side::BOTH.map(count_side).iter().sum()
+    };
+    for index in 0..SAMPLE_COUNT {
+        let (sample, mut guest) = (Sample::load(index), Guest::new(index));
+        let (mut harness, blocks, whole_pages) = (sample.open(), 200..1900, 256..1792);
+        assert!(count_blocks(&harness, &whole_pages) > 0);
+        let version = harness.get_progress(FIRST).unwrap().commit_index + 1;
+        harness.append_entry(FIRST, build_entry(version, build_zero(blocks.clone()))).unwrap();
+        harness.commit_entries(FIRST, version);
+        guest.changes.push((blocks, (version, false)));
+        harness.request_sync();
+        for step in 0.. {
+            if count_blocks(&harness, &whole_pages) == 0 {
+                break;
+            }
+            assert!(step < 1000, "the discard has freed nothing");
+            harness.run_step();
+            let mut disk = harness.get_disk().clone();
+            disk.lose_power();
+            let mut restarted = Harness::open(disk, harness.options);
+            let versions = guest.predict_versions(&sample, &restarted);
+            restarted.assert_versions(&versions);
+            if restarted.get_progress(FIRST).unwrap().commit_index == version {
+                restarted.apply(SECOND, build_zero(1 << 20..(1 << 20) + 1)).unwrap();
+                restarted.checkpoint();
+                assert_eq!(count_blocks(&restarted, &whole_pages), 0, "after step {step}");
+            }
+        }
+        assert_eq!(harness.get_import_progress(FIRST).unwrap().blocks.start, 0);
+        harness.import_all();
+        let versions = guest.predict_versions(&sample, &harness);
+        harness.restart(|_| {}).assert_versions(&versions);
+    }
+}
+
+#[test]
+fn repair_with_an_older_discard_frees_no_newer_block() {
+    let sample = Sample::load(0);
+    let mut harness = sample.open();
+    let before = harness.read(FIRST, 256..512);
+    let run =
+        BlockRun { first_block: 256, block_count: 256, version: 1, content: BlockContent::Zero };
+    harness.repair_blocks(FIRST, vec![run]).unwrap();
+    harness.checkpoint();
+    let (before, after) = (verify_runs(&before), verify_runs(&harness.read(FIRST, 256..512)));
+    let mut newer = before.iter().filter(|(_, (version, _))| *version > 1).peekable();
+    assert!(newer.peek().is_some());
+    assert!(newer.all(|(blocks, value)| after.get(&blocks.start) == Some(value)));
 }
 
 #[test]

@@ -264,10 +264,15 @@ pub enum OpenError {
     )]
     FileSizeLimit(PathBuf),
     #[error(
-        "data directory {0} is on an ext4 that buffers O_DIRECT I/O, which hides the device's errors; \
+        "{0} is on an ext4 that buffers O_DIRECT I/O, which hides the device's errors; \
          mount it without data=journal, and use neither `chattr +j` nor fscrypt on it"
     )]
     BufferedIo(PathBuf),
+    #[error(
+        "{0} is a symbolic link, which qvol does not follow in a data directory; remove it, or put \
+         its target in its place"
+    )]
+    SymbolicLink(PathBuf),
     #[error(
         "data directory {path} holds both {file} and mapped/{file}, so files of two versions of qvol \
          were copied into it; nothing was changed; restore one copy into an empty directory"

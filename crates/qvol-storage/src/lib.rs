@@ -29,7 +29,8 @@ mod wal;
 pub use buffer::Buffer;
 pub use disk::*;
 pub use file_disk::{
-    Backend, FileDisk, FileDiskOptions, FileMonitor, MAPPED_DIRECTORY, pin_files, unpin_files,
+    Backend, FileDisk, FileDiskOptions, FileMonitor, MAPPED_DIRECTORY, open_trusted_path,
+    pin_files, unpin_files,
 };
 #[cfg(feature = "simulation")]
 pub use mapped::BlockLocations;

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, DirBuilder, File, Permissions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -18,7 +18,13 @@ pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     match DirBuilder::new().mode(mode).create(&path) {
         // Another process has just created it.
         Err(_) if path.is_dir() => {}
-        result => result.and_then(|()| fs::set_permissions(&path, Permissions::from_mode(mode)))?,
+        result => {
+            result?;
+            // The parent's owner may have replaced it with a symbolic link.
+            let flags = libc::O_DIRECTORY | libc::O_NOFOLLOW;
+            let directory = File::options().read(true).custom_flags(flags).open(&path)?;
+            directory.set_permissions(Permissions::from_mode(mode))?;
+        }
     }
     // Syncing a directory does not persist its own name.
     File::open(parent)?.sync_all()

@@ -1,8 +1,14 @@
 //! File operations that the setup commands share.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs::{self, File},
+    os::fd::AsRawFd,
+    path::Path,
+    process::{self, Command},
+};
 
 use anyhow::{Context, ensure};
+use qvol_storage::open_trusted_path;
 use qvol_transport::durable_files;
 
 pub const PRIVATE_MODE: u32 = 0o600;
@@ -36,9 +42,15 @@ pub fn chown_to_service_user(path: &Path) -> anyhow::Result<()> {
     {
         return Ok(());
     }
-    // -h: the service's user can put symbolic links there.
+    let describe_failure = || format!("cannot give {} to the user {SERVICE_USER}", path.display());
+    // The service's user can put symbolic links at `path` and below it, also while this runs.
+    let file = File::from(open_trusted_path(path).with_context(describe_failure)?);
+    let open_path = format!("/proc/{}/fd/{}", process::id(), file.as_raw_fd());
     let mut command = Command::new("chown");
-    let status = command.args(["-Rh", SERVICE_USER]).arg(path.canonicalize()?).status()?;
-    ensure!(status.success(), "cannot give {} to the user {SERVICE_USER}", path.display());
+    match file.metadata()?.is_dir() {
+        true => command.args(["-Rh", SERVICE_USER, &format!("{open_path}/.")]),
+        false => command.args([SERVICE_USER, &open_path]),
+    };
+    ensure!(command.status()?.success(), describe_failure());
     Ok(())
 }

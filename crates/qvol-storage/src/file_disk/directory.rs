@@ -1,9 +1,11 @@
 //! Locking, formatting and checking a data directory.
+//!
+//! No entry is opened through a symbolic link: the node's user can create one, and root formats.
 
 use std::{
-    fs::{self, File, TryLockError},
-    io::{self, Seek, SeekFrom, Write},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    fs::{File, TryLockError},
+    io::{self, Read, Seek, SeekFrom, Write},
+    os::{fd::AsFd, unix::fs::FileExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
     thread,
@@ -13,18 +15,18 @@ use std::{
 use qvol_core::BLOCK_SIZE;
 use rustix::{
     fs::{
-        AtFlags, Dir, FallocateFlags, Mode, OFlags, Stat, fallocate, fstatfs, mkdirat, openat,
-        renameat, statat, unlinkat,
+        AtFlags, Dir, FallocateFlags, IFlags, Mode, OFlags, Stat, fallocate, fstatfs,
+        ioctl_getflags, mkdirat, openat, renameat, statat, unlinkat,
     },
     io::{Errno, retry_on_intr},
     process::{Resource, getrlimit},
 };
 
 use super::{
-    ignore_missing,
+    ignore_missing, open_trusted_path,
     pin::{MAPPED_DIRECTORY, list_mapped_files},
 };
-use crate::{Buffer, DIRECTORY_VERSION, FileId, MAX_FILE_BYTES, OpenError};
+use crate::{Buffer, DIRECTORY_VERSION, FileId, MAX_FILE_BYTES, OpenError, SECTOR_SIZE};
 
 /// From this format version on, the mapped files are in [`MAPPED_DIRECTORY`].
 const SUBDIRECTORY_VERSION: u32 = 8;
@@ -51,14 +53,9 @@ impl Drop for Directory {
 
 impl Directory {
     pub fn lock(path: &Path) -> Result<Self, OpenError> {
-        let handle = File::options()
-            .read(true)
-            .custom_flags(OFlags::DIRECTORY.bits().cast_signed())
-            .open(path)
-            .map_err(|cause| OpenError::Directory {
-                path: path.into(),
-                action: "opening it",
-                cause,
+        let handle =
+            open_trusted_path(path).and_then(|it| open_directory(it, ".")).map_err(|cause| {
+                OpenError::Directory { path: path.into(), action: "opening it", cause }
             })?;
         let directory = Self { path: path.into(), handle, uses_subdirectory: false.into() };
         directory.acquire_lock()?;
@@ -67,7 +64,7 @@ impl Directory {
 
     pub fn open(path: &Path, may_format: bool) -> Result<Self, OpenError> {
         let directory = Self::lock(path)?;
-        directory.check_permissions()?;
+        directory.check_files()?;
         let is_formatted = directory.check_format(may_format)?;
         directory.check_file_system()?;
         if !is_formatted {
@@ -90,22 +87,19 @@ impl Directory {
     }
 
     fn get_relative_path(&self, file: FileId) -> String {
-        if self.is_in_subdirectory(file) { get_mapped_path(file) } else { file.to_string() }
+        if self.is_in_subdirectory(file) {
+            format!("{MAPPED_DIRECTORY}/{file}")
+        } else {
+            file.to_string()
+        }
     }
 
     /// Opens `file` for direct I/O. It never creates one in the subdirectory: the original may return.
     pub fn open_file(&self, file: FileId, may_create: bool) -> io::Result<File> {
-        self.open_direct(
-            &self.get_relative_path(file),
-            may_create && !self.is_in_subdirectory(file),
-        )
-    }
-
-    fn open_direct(&self, relative_path: &str, may_create: bool) -> io::Result<File> {
-        let mut flags = OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
-        flags.set(OFlags::CREATE, may_create);
-        let mode = Mode::RUSR | Mode::WUSR;
-        Ok(retry_on_intr(|| openat(&self.handle, relative_path, flags, mode))?.into())
+        match self.is_in_subdirectory(file) {
+            true => open_direct(&self.open_subdirectory()?, &file.to_string(), false),
+            false => open_direct(&self.handle, &file.to_string(), may_create),
+        }
     }
 
     pub fn read_status(&self, file: FileId) -> io::Result<Option<Stat>> {
@@ -122,8 +116,7 @@ impl Directory {
     }
 
     fn open_subdirectory(&self) -> io::Result<File> {
-        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        Ok(openat(&self.handle, MAPPED_DIRECTORY, flags, Mode::empty())?.into())
+        open_directory(&self.handle, MAPPED_DIRECTORY)
     }
 
     fn list_subdirectory(&self) -> io::Result<Vec<FileId>> {
@@ -156,7 +149,7 @@ impl Directory {
         subdirectory.sync_all()?;
         self.handle.sync_all()?;
         for file in list_mapped_files().filter(|file| !present_files.contains(file)) {
-            self.open_direct(&get_mapped_path(file), true)?;
+            open_direct(&subdirectory, &file.to_string(), true)?;
         }
         subdirectory.sync_all()?;
         self.uses_subdirectory.store(true, Ordering::Release);
@@ -185,29 +178,36 @@ impl Directory {
     }
 
     /// The engine would take a file that it may not open for a damaged one, and give up its replica.
-    fn check_permissions(&self) -> Result<(), OpenError> {
-        let convert_error = |cause: io::Error| match cause.kind() {
-            io::ErrorKind::PermissionDenied => {
-                OpenError::PermissionDenied(self.path.join(MAPPED_DIRECTORY))
+    fn check_files(&self) -> Result<(), OpenError> {
+        let subdirectory_path = self.path.join(MAPPED_DIRECTORY);
+        let subdirectory = match ignore_missing(self.open_subdirectory()) {
+            Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied => {
+                return Err(OpenError::PermissionDenied(subdirectory_path));
             }
-            _ => self.build_error("listing it", cause),
+            Err(_) if subdirectory_path.is_symlink() => {
+                return Err(OpenError::SymbolicLink(subdirectory_path));
+            }
+            result => result.map_err(|cause| self.build_error("listing it", cause))?,
         };
-        let names = list_files(&self.handle).map_err(convert_error)?;
-        let mapped_files = self.list_subdirectory().map_err(convert_error)?;
-        let relative_paths = (names.iter().map(FileId::to_string))
-            .chain(mapped_files.into_iter().map(get_mapped_path))
-            .chain([FORMAT_FILE.into()]);
-        for path in relative_paths.map(|relative_path| self.path.join(relative_path)) {
-            let result = File::options().read(true).write(true).open(&path);
-            if result.is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
-                return Err(OpenError::PermissionDenied(path));
+        let directories = subdirectory.iter().map(|handle| (handle, &subdirectory_path));
+        for (handle, path) in [(&self.handle, &self.path)].into_iter().chain(directories) {
+            if is_buffered_by_ext4(handle) {
+                return Err(OpenError::BufferedIo(path.clone()));
+            }
+            for name in list_names(handle).map_err(|it| self.build_error("listing it", it))? {
+                let file = name.parse::<FileId>().ok();
+                if file.is_some() || [FORMAT_FILE, PROBE_FILE].contains(&&*name) {
+                    let is_mapped = file.is_some_and(FileId::is_mapped);
+                    check_file(open_direct(handle, &name, false), path.join(name), is_mapped)?;
+                }
             }
         }
         Ok(())
     }
 
     pub fn read_format(&self) -> Option<u32> {
-        let text = fs::read_to_string(self.path.join(FORMAT_FILE)).ok()?;
+        let file = open_entry(&self.handle, FORMAT_FILE, OFlags::RDONLY).ok()?;
+        let text = io::read_to_string(file).ok()?;
         text.strip_prefix(FORMAT_PREFIX)?.trim().parse().ok()
     }
 
@@ -250,9 +250,10 @@ impl Directory {
     /// Overwrites the format file's only sector in place. If a crash could leave the file empty, an
     /// earlier version would take it for damaged, and use the directory.
     fn write_format_file(&self, version: u32) -> io::Result<()> {
-        let (path, text) = (self.path.join(FORMAT_FILE), format!("{FORMAT_PREFIX}{version}\n"));
-        let mut file = File::options().write(true).create(true).truncate(false).open(&path)?;
-        if !fs::read(&path).is_ok_and(|old_text| old_text == text.as_bytes()) {
+        let (text, mut old_text) = (format!("{FORMAT_PREFIX}{version}\n"), Vec::new());
+        let mut file = open_entry(&self.handle, FORMAT_FILE, OFlags::RDWR | OFlags::CREATE)?;
+        if file.read_to_end(&mut old_text).is_err() || old_text != text.as_bytes() {
+            file.rewind()?;
             file.write_all(text.as_bytes())?;
             file.set_len(text.len() as u64)?;
         }
@@ -263,17 +264,19 @@ impl Directory {
     fn check_file_system(&self) -> Result<(), OpenError> {
         const SEEKING: &str = "seeking";
         let run_probe = || {
-            let file =
-                self.open_direct(PROBE_FILE, true).map_err(|cause| ("O_DIRECT open", cause))?;
+            let file = open_direct(&self.handle, PROBE_FILE, true)
+                .map_err(|cause| ("O_DIRECT open", cause))?;
             check_file_size_limit(&file).map_err(|cause| (SEEKING, cause))?;
-            file.write_all_at(&Buffer::new(BLOCK_SIZE), 0).map_err(|cause| ("writing", cause))?;
+            let mut block = Buffer::new(BLOCK_SIZE);
+            block.fill(1);
+            file.write_all_at(&block, 0).map_err(|cause| ("writing", cause))?;
             file.sync_data().map_err(|cause| ("fsync", cause))?;
-            let is_buffered = is_buffered_by_ext4(&file).map_err(|cause| ("reading", cause))?;
+            let is_buffered = is_buffered_by_ext4(&file);
             punch_hole(&file, 0, BLOCK_SIZE as u64).map_err(|cause| ("hole punching", cause))?;
             Ok(is_buffered)
         };
         let result = run_probe();
-        _ = fs::remove_file(self.path.join(PROBE_FILE));
+        _ = unlinkat(&self.handle, PROBE_FILE, AtFlags::empty());
         match result {
             Ok(true) => Err(OpenError::BufferedIo(self.path.clone())),
             Err((SEEKING, _)) => Err(OpenError::FileSizeLimit(self.path.clone())),
@@ -286,8 +289,29 @@ impl Directory {
     }
 }
 
-fn get_mapped_path(file: FileId) -> String {
-    format!("{MAPPED_DIRECTORY}/{file}")
+/// `result` is that of opening `path`. Any other error is left to the engine's rules for damage.
+fn check_file(result: io::Result<File>, path: PathBuf, is_mapped: bool) -> Result<(), OpenError> {
+    match result.map_err(|error| Errno::from_io_error(&error)) {
+        Ok(file) if is_mapped && is_buffered_by_ext4(&file) => Err(OpenError::BufferedIo(path)),
+        Err(Some(Errno::ACCESS | Errno::PERM)) => Err(OpenError::PermissionDenied(path)),
+        Err(Some(Errno::LOOP)) => Err(OpenError::SymbolicLink(path)),
+        _ => Ok(()),
+    }
+}
+
+fn open_entry(directory: impl AsFd, name: &str, flags: OFlags) -> io::Result<File> {
+    let (flags, mode) = (flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
+    Ok(retry_on_intr(|| openat(&directory, name, flags, mode))?.into())
+}
+
+pub fn open_directory(parent: impl AsFd, name: &str) -> io::Result<File> {
+    open_entry(parent, name, OFlags::RDONLY | OFlags::DIRECTORY)
+}
+
+fn open_direct(directory: &File, name: &str, may_create: bool) -> io::Result<File> {
+    let mut flags = OFlags::RDWR | OFlags::DIRECT;
+    flags.set(OFlags::CREATE, may_create);
+    open_entry(directory, name, flags)
 }
 
 fn list_names(directory: &File) -> io::Result<Vec<String>> {
@@ -301,10 +325,14 @@ fn list_files(directory: &File) -> io::Result<Vec<FileId>> {
     Ok(list_names(directory)?.iter().filter_map(|name| name.parse().ok()).collect())
 }
 
-/// With `data=journal`, ext4 accepts `O_DIRECT` but uses the page cache. Only then does it accept a
-/// misaligned read of `file`, whose first block is written.
-fn is_buffered_by_ext4(file: &File) -> io::Result<bool> {
-    Ok(fstatfs(file)?.f_type == libc::EXT4_SUPER_MAGIC && file.read_at(&mut [0], 1).is_ok())
+/// With data journaling or fscrypt, ext4 accepts `O_DIRECT` but uses the page cache. Only then does a
+/// misaligned read return data; a direct one fails, or returns the zeroes of a hole. The attribute
+/// covers an empty `file`, and a directory, whose new files inherit it.
+fn is_buffered_by_ext4(file: &File) -> bool {
+    let mut bytes = [0; SECTOR_SIZE];
+    fstatfs(file).is_ok_and(|it| it.f_type == libc::EXT4_SUPER_MAGIC)
+        && (ioctl_getflags(file).is_ok_and(|flags| flags.contains(IFlags::JOURNALING))
+            || (file.read_at(&mut bytes, 1).is_ok() && bytes != [0; SECTOR_SIZE]))
 }
 
 /// A write is acknowledged before it reaches its file, which is too late to find that it cannot.

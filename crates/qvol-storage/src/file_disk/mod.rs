@@ -5,6 +5,7 @@ mod files;
 mod pin;
 mod removal;
 mod ring;
+mod trusted_path;
 mod workers;
 
 use std::{
@@ -17,8 +18,11 @@ use std::{
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
-pub use self::pin::{MAPPED_DIRECTORY, pin_files, unpin_files};
 use self::{directory::Directory, files::Files, ring::Ring, workers::Workers};
+pub use self::{
+    pin::{MAPPED_DIRECTORY, pin_files, unpin_files},
+    trusted_path::open_trusted_path,
+};
 use crate::{Disk, DiskError, DiskResult, FileId, OpenError, Request};
 
 /// How reads, writes and syncs reach the kernel. All other requests always use worker threads.

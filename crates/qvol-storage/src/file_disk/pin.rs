@@ -7,11 +7,13 @@
 use std::{fs::File, io, path::Path};
 
 use rustix::fs::{
-    AtFlags, IFlags, Mode, OFlags, StatxAttributes, StatxFlags, ioctl_getflags, ioctl_setflags,
-    open, statat, statx,
+    AtFlags, IFlags, StatxAttributes, StatxFlags, ioctl_getflags, ioctl_setflags, statat, statx,
 };
 
-use super::directory::Directory;
+use super::{
+    directory::{Directory, open_directory},
+    open_trusted_path,
+};
 use crate::{DATA_FILE_COUNT, FileId, OpenError};
 
 /// The name of that subdirectory of a data directory.
@@ -33,7 +35,7 @@ pub(super) fn is_pinned(data_directory: &File) -> io::Result<bool> {
 /// changes nothing, if a node has not created all of them yet.
 pub fn pin_files(data_directory: &Path) -> io::Result<bool> {
     let pin = || {
-        let handle = open_mapped_directory(data_directory)?;
+        let handle = open_directory(open_trusted_path(data_directory)?, MAPPED_DIRECTORY)?;
         for file in list_mapped_files() {
             statat(&handle, file.to_string(), AtFlags::SYMLINK_NOFOLLOW)?;
         }
@@ -45,14 +47,9 @@ pub fn pin_files(data_directory: &Path) -> io::Result<bool> {
 /// Undoes [`pin_files`]. Fails while a node has `data_directory` open.
 pub fn unpin_files(data_directory: &Path) -> Result<(), OpenError> {
     let directory = Directory::lock(data_directory)?;
-    let result = open_mapped_directory(data_directory).and_then(|it| set_immutable(&it, false));
+    let result = open_directory(&directory.handle, MAPPED_DIRECTORY)
+        .and_then(|it| set_immutable(&it, false));
     super::ignore_missing(result).map(drop).map_err(|it| directory.build_error("unpinning it", it))
-}
-
-/// Follows no symbolic link, because root calls this in a directory that the node's user can write.
-fn open_mapped_directory(data_directory: &Path) -> io::Result<File> {
-    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    Ok(open(data_directory.join(MAPPED_DIRECTORY), flags, Mode::empty())?.into())
 }
 
 fn set_immutable(handle: &File, is_immutable: bool) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{MetadataExt, symlink},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -109,5 +109,20 @@ fn no_checkpoint_passes_a_moved_file() {
         harness.checkpoint();
         assert_eq!((monitor.find_moved_file(), &harness.damaged[..]), (None, &[][..]));
         harness.assert_data(FIRST, 0..1, 2);
+    }
+}
+
+#[test]
+fn symbolic_links_in_a_data_directory_are_refused_and_their_targets_are_unchanged() {
+    for name in ["format", "probe", "ballast", "mapped", "mapped/wal", "mapped/data-1"] {
+        let (directory, outside) = (create_used_directory(), create_directory());
+        let (link, file) = (directory.path().join(name), outside.path().join("wal"));
+        fs::write(&file, "content").unwrap();
+        _ = fs::remove_file(&link).or_else(|_| fs::remove_dir_all(&link));
+        symlink(if name == "mapped" { outside.path() } else { &file }, &link).unwrap();
+        let error = FileDisk::open(directory.path(), MAY_FORMAT).err();
+        assert!(matches!(&error, Some(OpenError::SymbolicLink(it)) if *it == link), "{error:?}");
+        assert_eq!(fs::read_to_string(&file).unwrap(), "content");
+        assert_eq!(fs::read_dir(outside.path()).unwrap().count(), 1);
     }
 }

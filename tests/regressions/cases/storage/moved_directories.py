@@ -139,6 +139,33 @@ def majority_moves_under_running_nodes():
     check_promise(labels[-1] == "new", f"the block written as 'new' has {labels=}")
 
 
+@register_case("killed", "stopped", "data_file")
+def copies_of_unpinned_disks_serve_no_old_block(variant):
+    """The move has destroyed every copy of a write. That must never pass unnoticed."""
+    cluster = DevCluster(3)
+    cluster.create_volume()
+    cluster.write_block("node1", "old")
+    time.sleep(4)
+    paths = [
+        node.mapped_directory / "data-0"
+        if variant == "data_file"
+        else node.data_directory
+        for node in cluster.nodes.values()
+    ]
+    for path in paths:
+        run_command("cp", "-a", path, path.with_suffix(".new"))
+    cluster.write_block("node1", "new")
+    time.sleep(4)
+    run_command("rm", "-r", *paths)
+    (cluster.stop_nodes if variant == "stopped" else cluster.kill_nodes)(*cluster.nodes)
+    for path in paths:
+        path.with_suffix(".new").rename(path)
+    cluster.start_nodes(*cluster.nodes)
+    label = cluster.try_read_label("node1", timeout=3)
+    kinds = cluster.list_problem_kinds()
+    check_promise(label in ("new", "timeout") and kinds, f"{label=}, {kinds=}")
+
+
 @register_case()
 def capacity_of_renamed_directory():
     """A client writes 192 MiB to disks with a `capacity` of 64 MiB."""

@@ -100,6 +100,28 @@ def packaged_unit_pins_disk():
 
 
 @register_case()
+def root_follows_no_link_of_the_service_user():
+    """`qvol format` neither writes a link's target, nor gives it to the user `qvol`."""
+    host = SystemdHost(RoutedCluster())
+    host.join_cluster()
+    host.run_shell("systemctl stop qvol.socket qvol && qvol unpin")
+    host.run_shell("mkdir /var/lib/target && echo content > /var/lib/target/file")
+    for link, target in [
+        ("/var/lib/qvol/probe", "/var/lib/target/file"),
+        ("/var/lib/qvol-state/spare", "/var/lib/target"),
+    ]:
+        host.run_shell(f"rm -rf {link}; ln -s {target} {link}; chown -h qvol {link}")
+        text = host.run_shell("qvol format", check=False)
+        state = host.run_shell("cd /var/lib/target; stat -c %U . file; head -c 7 file")
+        check_promise(
+            "symbolic link" in text and state.split() == ["root", "root", "content"],
+            f"with {link}, format says {text!r}, and {state=}",
+        )
+        host.run_shell(f"rm {link}")
+    host.run_shell("qvol format")
+
+
+@register_case()
 def packaged_unit_pins_upgraded_disk():
     """As after 0.2.0, the start has to create the subdirectory first."""
     host = SystemdHost(RoutedCluster())

@@ -20,7 +20,7 @@ impl Survey {
     }
 
     /// Whether a host of `location` is silent, in a cluster in which silence may mean another release.
-    /// That holds for every silent host, because one of an earlier release is known only if it dials.
+    /// That holds for every silent host, because another release is known only from a connection.
     pub(crate) fn may_have_incompatible_host(&self, location: &VolumeLocation) -> bool {
         location.nodes.iter().any(|node| !self.answers.contains_key(node))
             && self.list_incompatible_peers().any(|peer| self.is_silent_host(peer))
@@ -39,6 +39,10 @@ pub(crate) fn advise_upgrade(survey: &Survey, volume: &SurveyedVolume, problems:
 pub(crate) fn diagnose_versions(survey: &Survey, problems: &mut Vec<Problem>) {
     for peer in BTreeSet::from_iter(survey.list_incompatible_peers()) {
         let IncompatiblePeer { name, wire_version, .. } = peer;
+        let wire_version = match wire_version {
+            4 => "4 or earlier".to_owned(),
+            version => version.to_string(),
+        };
         let is_silent_host = survey.is_silent_host(peer);
         let subject = format!("{} {name}", if peer.is_host { "host" } else { "frontend" });
         problems.retain(|it| it.kind != ProblemKind::HostUnreachable || it.subject != subject);

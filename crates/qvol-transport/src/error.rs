@@ -35,6 +35,8 @@ pub enum ConnectionError {
     UnknownPart(Part),
     #[error("the peer speaks wire version {peer_version}, but this process speaks {}", WIRE_VERSIONS.end())]
     Version { peer_version: u8 },
+    #[error("the peer speaks wire version 4 or earlier, but this process speaks {}", WIRE_VERSIONS.end())]
+    LegacyVersion,
     #[error("a frame of {0} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")]
     OversizedFrame(usize),
     #[error("malformed frame: {0}")]

@@ -19,6 +19,10 @@ use crate::{
 /// Bounds what an unauthenticated peer can make us hold. A real flight is under 2 KiB.
 const MAX_BUFFERED_BYTES: usize = 32 << 10;
 
+/// Every release with wire version 5 or later selects it. An earlier one selects none, and closes the
+/// connection without a hello, so nothing else tells its dialer that it runs.
+const ALPN_PROTOCOL: &[u8] = b"qvol";
+
 /// The TLS configs of peer links.
 #[derive(Clone)]
 pub struct PeerConfigs {
@@ -30,6 +34,8 @@ impl PeerConfigs {
     pub fn new(credentials: &Credentials) -> Self {
         let mut client = Arc::unwrap_or_clone(credentials.build_client_config());
         let mut server = credentials.build_server_config(Permission::RunFrontend);
+        client.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
+        server.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
         client.enable_secret_extraction = true;
         server.enable_secret_extraction = true;
         Self { client: client.into(), server: server.into() }
@@ -93,6 +99,11 @@ impl Handshake {
                 }
             }
         }
+    }
+
+    /// Whether the dialed peer runs a release before wire version 5. Call after the handshake.
+    pub fn has_legacy_server(&self) -> bool {
+        matches!(&self.side, Side::Client(client) if client.alpn_protocol().is_none())
     }
 
     /// Returns the traffic keys and the peer's verified certificates, leaf first.

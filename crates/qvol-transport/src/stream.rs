@@ -319,6 +319,7 @@ impl Stream {
         let result = handshake.process_record(record, &mut output);
         let write_result = self.write(&output);
         if result? {
+            let has_legacy_server = handshake.has_legacy_server();
             let (records, peer_chain) = handshake.finish()?;
             let identity =
                 Identity::from_certificate(&peer_chain[0]).map_err(ConnectionError::Identity)?;
@@ -330,6 +331,9 @@ impl Stream {
                 window: SendWindow::default(),
                 unanswered_ping_count: 0,
             }));
+            if has_legacy_server {
+                return Err(ConnectionError::LegacyVersion);
+            }
         } else {
             self.handshake = Some(handshake);
         }

@@ -296,10 +296,13 @@ impl Links {
     /// `error` is `None` if the connection is merely not needed.
     pub(super) fn close_connection(&mut self, index: usize, error: Option<ConnectionError>) {
         let Some(mut connection) = self.connections.try_remove(index) else { return };
-        if let (Some(ConnectionError::Version { peer_version }), Some(identity)) =
-            (&error, &connection.identity)
-        {
-            self.router.record_incompatible_peer(identity, *peer_version, self.now);
+        let peer_version = match error {
+            Some(ConnectionError::Version { peer_version }) => Some(peer_version),
+            Some(ConnectionError::LegacyVersion) => Some(0),
+            _ => None,
+        };
+        if let Some((peer_version, identity)) = peer_version.zip(connection.identity.as_ref()) {
+            self.router.record_incompatible_peer(identity, peer_version, self.now);
             if !connection.is_dialed {
                 // So that the dialer can report the mismatch too.
                 let hello = self.router.build_hello(self.part, Part::Gateway, Channel::Control);

@@ -4,6 +4,7 @@ import json
 import shutil
 
 from harness.deployment import Deployment
+from harness.network import format_ports, set_firewall_rules
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 
@@ -102,6 +103,19 @@ def upgraded_host_has_no_replica_of_volume():
     cluster.upgrade_nodes("node1", "node2", "node4")
     label = cluster.try_read_label("node3")
     check_promise(label == "after", f"{label=}")
+
+
+@register_case()
+def hosts_of_earlier_release_cannot_dial():
+    """The upgraded node learns of the other release from its own connections."""
+    cluster = Deployment(program="QVOL_0_2_0")
+    cluster.create_volume()
+    cluster.write_block("node1", "before")
+    cluster.stop_nodes("node3")
+    port = format_ports([cluster.nodes["node3"].peer_address])
+    set_firewall_rules(f"tcp dport {port} drop")
+    cluster.upgrade_nodes("node3")
+    check_no_removal_advice(cluster, "node3", "disk")
 
 
 @register_case()

@@ -69,7 +69,7 @@ became lost, and the witness dropped the stamp as checked. The verdict advanced 
 | A contradicted disk never publishes its check | Stale stamps would occupy the witness's three unchecked entries for 64 starts |
 | The verdict is a vote if the disk holds a later vote of the cohort than the stamp | Chosen. An old machine lacks its successor's latest stamp, so it casts none. If the successor has not voted yet, late evidence can cost it a rebuild |
 
-One case stays open (`a_check_by_one_fork_does_not_clear_the_evidence_against_another`). A fork that also lacks the superseding stamp casts no vote, and the witness still drops the older one.
+One case stayed open, until the change at the end of this file (`a_check_by_one_fork_does_not_clear_the_evidence_against_another`). A fork that also lacks the superseding stamp casts no vote, and the witness still drops the older one.
 The heartbeat would have to say which of its stamps the disk holds.
 
 ## Checks
@@ -98,3 +98,12 @@ It does not stand in for a missing state marker: nothing shows that it is comple
 
 An unreadable marker kept the disk closed for ever. At the third attempt it now counts as missing, if the catalog's copy on the same disk is readable. The replicas are then in doubt, and the file is replaced.
 A short error, or the outage of the whole state disk, still costs no replica.
+
+## Later changes
+
+**A fork that lacks the later stamp clears nothing.** The heartbeat now names the cohorts whose published stamp the disk lacks, and a witness drops no stamp of those.
+If the disk holds the later stamp, it either holds the dropped one too, or its check has cast a vote. Every fork that lacks the dropped stamp then lacks a kept one.
+
+**Aliases share their evidence.** The upgrade had applied the marker of each id to all replicas once, but a witness's record of another id only to that id's cohort.
+The history now keeps the aliases of 0.2.0, and a lost stamp of any of them applies to all, as it did in that version. This replaced the one-time check.
+`upgraded_evidence.rollback_to_copy_before_upgrade` failed before.

@@ -175,7 +175,7 @@ impl Gateway {
                 };
                 context.send(Endpoint::shard(from, disk.slot), Message::WitnessReport(report));
             }
-            self.witnesses.record_heartbeat(from, disk.slot, &disk.stamps, disk.is_checked);
+            self.witnesses.record_heartbeat(from, disk);
         }
         // A leftover replica names hosts that no longer share a volume with its own.
         if heartbeat.is_to_peer && !context.peers.contains(from) {

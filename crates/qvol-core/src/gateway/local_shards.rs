@@ -216,7 +216,8 @@ impl LocalShards {
             let is_checked = view.checked_witnesses.contains(&peer);
             let constant_stamps = view.disk.constant_stamps.iter().filter(|_| !is_checked);
             let stamps = view.disk.stamps.iter().chain(constant_stamps).copied().collect();
-            DiskHeartbeat { slot, incarnation: view.incarnation, stamps, is_checked }
+            let lost_cohorts = view.disk.lost_cohorts.clone();
+            DiskHeartbeat { slot, incarnation: view.incarnation, stamps, lost_cohorts, is_checked }
         };
         self.list_views().map(to_heartbeat).collect()
     }

@@ -27,6 +27,9 @@ pub struct DiskHeartbeat {
     pub incarnation: Incarnation,
     /// Those of constant cohorts without replicas are left out once `is_checked`.
     pub stamps: Vec<Stamp>,
+    /// The cohorts whose stamp in `stamps` the disk lacks.
+    #[serde(default)]
+    pub lost_cohorts: Vec<crate::CohortId>,
     /// The shard has checked the receiver's complete [`WitnessReport`]. Otherwise it asks for one.
     pub is_checked: bool,
 }

@@ -80,6 +80,8 @@ pub(crate) struct DiskSummary {
     pub stamps: Vec<Stamp>,
     /// Of the other cohorts.
     pub constant_stamps: Vec<Stamp>,
+    /// Those of `stamps` that the disk lacks.
+    pub lost_cohorts: Vec<crate::CohortId>,
     pub space: DiskSpace,
     pub marker: MarkerState,
     pub is_draining: bool,

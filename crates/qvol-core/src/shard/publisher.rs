@@ -121,7 +121,9 @@ fn summarize_disk(
 ) -> DiskSummary {
     let record = &disk.record;
     let (stamps, constant_stamps) = disk.cohorts.partition_stamps(replicas);
+    let lost_stamps = stamps.iter().filter(|stamp| record.history.lacks_stamp(stamp));
     DiskSummary {
+        lost_cohorts: lost_stamps.map(|stamp| stamp.cohort).collect(),
         boot_number: record.history.get_boot_number(),
         stamps,
         constant_stamps,

@@ -420,9 +420,8 @@ fn a_restore_does_not_undo_the_verdict_on_a_superseded_stamp() {
     }
 }
 
-/// A known issue. The disk that checks the write's stamp also lacks the superseding one, so it casts no vote.
+/// The disk that checks the write's stamp also lacks the superseding one, so it casts no vote.
 #[test]
-#[should_panic(expected = "the replica that lacks the write is intact")]
 fn a_check_by_one_fork_does_not_clear_the_evidence_against_another() {
     run_divergent_scenario(5, |cluster| {
         let other_volume = cluster.create_volumes(16 * 4096, &[vec![B, C, D]])[0];

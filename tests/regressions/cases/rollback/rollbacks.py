@@ -16,8 +16,8 @@ def rollback_while_holder_crashes(scope):
     """node3 is down. node1 and node2 crash just after a write, and node2 is rolled back.
 
     Only the last two scopes reboot it. `machine` is the rollback that docs/guarantees.md shows to be
-    undetectable, and `machine_without_markers` follows the rule that avoids it. `moved_socket` also
-    changes `nbd_socket`.
+    undetectable, so it asserts the loss. `machine_without_markers` follows the rule that avoids it.
+    `moved_socket` also changes `nbd_socket`.
     """
     cluster = DevCluster()
     cluster.create_volume(size="16MiB")
@@ -46,6 +46,9 @@ def rollback_while_holder_crashes(scope):
         node.nbd_socket = node.nbd_socket.with_name("moved.sock")
     cluster.start_nodes("node2", "node3")
     labels = [cluster.try_read_label("node2", timeout=12)]
+    if scope == "machine":
+        check_promise(labels == ["old"], f"the documented limit has changed: {labels=}")
+        return
     cluster.start_nodes("node1")
     time.sleep(10)
     labels.append(cluster.connect_client().read_label(0))

@@ -4,7 +4,7 @@ import time
 
 from harness.deployment import Deployment
 from harness.disks import revert_snapshot, take_snapshot
-from harness.processes import get_program, read_log
+from harness.processes import create_directory, get_program, read_log, run_command
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 PROOF = "the disk lacks writes"
@@ -69,6 +69,35 @@ def rollback_across_upgrade(variant):
     cluster.start_nodes("node3" if variant == "witness" else "node1")
     label = cluster.connect_client("node3", timeout=40).read_label(0)
     check_promise(label == "new", f"with all hosts up, the block reads as {label!r}")
+
+
+@register_case()
+def rollback_to_copy_before_upgrade():
+    """Only node1's record of node2's first alias shows that node2's copied directory lacks a write."""
+    cluster = Deployment(program="QVOL_0_2_0")
+    node = cluster.nodes["node2"]
+    cluster.create_volume(size="16MiB")
+    cluster.write_block("node1", "old")
+    start_alias(cluster)
+    cluster.stop_nodes("node3")
+    cluster.kill_nodes("node2")
+    snapshot = take_snapshot(node.data_directory, node.state_directory)
+    cluster.start_nodes("node2")
+    cluster.write_block("node1", "new")
+    time.sleep(3)
+    cluster.kill_nodes("node1", "node2")
+    revert_snapshot(snapshot)
+    node.data_directory.rename(create_directory() / "original")
+    run_command("cp", "-a", snapshot[node.data_directory], node.data_directory)
+    doubt_count = read_log("node2").count("stops voting")
+    cluster.start_nodes("node2")
+    require_condition(
+        lambda: read_log("node2").count("stops voting") > doubt_count, 10, "the doubt"
+    )
+    time.sleep(1)
+    upgrade_cluster(cluster, "node1", "node2")
+    is_noticed = wait_until(lambda: f"{PROOF} that host node1" in read_log("node2"), 10)
+    check_promise(is_noticed, f"node2 logs {read_log('node2')[-300:]}")
 
 
 @register_case()

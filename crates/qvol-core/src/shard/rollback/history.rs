@@ -54,6 +54,10 @@ pub struct History<Id> {
     /// A stamp of an earlier boot contradicts nothing.
     first_boot_number: u64,
     boots: Vec<Boot>,
+    /// Version 0.2.0 drew an alias at each start on a copy, and applied the evidence under `id` or any
+    /// alias to all replicas. So the cohorts with these ids share their evidence.
+    #[serde(default)]
+    aliases: Vec<Id>,
 }
 
 pub type DiskHistory = History<DiskId>;
@@ -86,6 +90,17 @@ impl DiskHistory {
 
     pub(crate) fn get_disk(&self) -> DiskId {
         self.id
+    }
+
+    /// Returns the disk's id, and then its aliases.
+    pub(super) fn list_ids(&self) -> impl Iterator<Item = DiskId> {
+        [self.id].into_iter().chain(self.aliases.iter().copied())
+    }
+
+    /// Returns the other cohorts that share the evidence of `cohort`.
+    pub(super) fn list_aliases(&self, cohort: CohortId) -> impl Iterator<Item = CohortId> {
+        let is_legacy = self.list_ids().any(|id| id.0 == cohort.0);
+        self.list_ids().map(|id| CohortId(id.0)).filter(move |id| is_legacy && *id != cohort)
     }
 
     /// Adds a boot whose number is at least `min_number`, and above every earlier one.
@@ -130,13 +145,14 @@ impl DiskHistory {
     ) -> CohortHistory {
         let first_boot_number = self.first_boot_number.max(first_boot_number);
         let boots = self.boots.iter().filter(|boot| boot.number >= first_boot_number);
-        CohortHistory { id, first_boot_number, boots: boots.copied().collect() }
+        let aliases = self.list_aliases(id).collect();
+        CohortHistory { id, first_boot_number, boots: boots.copied().collect(), aliases }
     }
 }
 
 impl CohortHistory {
     pub(crate) fn is_contradicted_by(&self, stamp: &Stamp) -> bool {
-        stamp.cohort == self.id && self.lacks_stamp(stamp)
+        (stamp.cohort == self.id || self.aliases.contains(&stamp.cohort)) && self.lacks_stamp(stamp)
     }
 
     /// Returns the last `boot_count` boots, unless there is only one, which no rollback precedes.
@@ -145,6 +161,7 @@ impl CohortHistory {
         let boots = self.boots[first_index..].to_vec();
         let first_boot_number =
             if first_index == 0 { self.first_boot_number } else { boots[0].number };
-        (boots.len() > 1).then_some(Self { id: self.id, first_boot_number, boots })
+        let aliases = self.aliases.clone();
+        (boots.len() > 1).then_some(Self { id: self.id, first_boot_number, boots, aliases })
     }
 }

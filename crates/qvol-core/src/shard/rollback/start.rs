@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{
     cohorts::{Cohorts, StoredCohorts},
-    migration::LegacyDisk,
+    migration::assign_legacy_cohorts,
     verdict::{disqualify_lost_cohorts, find_lost_cohorts},
 };
 use crate::shard::{context::Context, disk::Disk, records::NodeRecord, replicas::Replicas};
@@ -79,10 +79,9 @@ pub(crate) fn record_start(
         (disk.record.history.get_disk(), disk.record.history.get_boot_number());
     let (stored, evidence) = match disk.record.cohorts.take() {
         None if previous_boot_number > 0 => {
-            let legacy = LegacyDisk::load(disk);
-            let published_id = legacy.get_published_id();
-            let evidence = OwnEvidence::select(evidence, &legacy.list_ids(), published_id);
-            legacy.assign_cohorts(context, disk, replicas, &evidence.stamps);
+            let published_id = assign_legacy_cohorts(disk, replicas);
+            let ids = Vec::from_iter(disk.record.history.list_ids());
+            let evidence = OwnEvidence::select(evidence, &ids, published_id);
             let voters = [CohortId(published_id.0)].into();
             (StoredCohorts { voters, ..StoredCohorts::default() }, evidence)
         }

@@ -16,8 +16,10 @@ pub(super) fn find_lost_cohorts(
 ) -> BTreeMap<CohortId, u64> {
     let mut lost = BTreeMap::new();
     for stamp in stamps.iter().filter(|stamp| history.lacks_stamp(stamp)) {
-        let boot_number = lost.entry(stamp.cohort).or_default();
-        *boot_number = stamp.boot_number.max(*boot_number);
+        for cohort in history.list_aliases(stamp.cohort).chain([stamp.cohort]) {
+            let boot_number = lost.entry(cohort).or_default();
+            *boot_number = stamp.boot_number.max(*boot_number);
+        }
     }
     lost
 }
@@ -64,7 +66,8 @@ pub(super) fn disqualify_lost_cohorts(
             disk.verdict_position = disk.storage.request_sync();
         }
     }
-    // Another copy of the disk has a later start than this one, so no vote here would raise the stamp.
+    // No rollback has affected a replica that this process created. It leaves its cohort, whose lost
+    // stamp would otherwise disqualify it at the next start.
     for id in created {
         let cohort = disk.get_or_create_cohort(context, replicas);
         let replica = replicas.get_mut(&id).expect("no replica was deleted since the loop above");
@@ -75,8 +78,8 @@ pub(super) fn disqualify_lost_cohorts(
         disk.verdict_position = disk.storage.request_sync();
         context.needs_update = true;
     }
-    // A witness drops a superseded stamp after this check. Only a newer one then shows a restore that
-    // undoes the verdict.
+    // A witness drops a checked stamp once the disk holds a later vote of its cohort. Only a new vote
+    // then shows a restore that undoes the verdict.
     for (cohort, boot_number) in lost_cohorts {
         if disk.cohorts.has_later_vote(&disk.record.history, cohort, boot_number) {
             disk.run_after_vote(context, cohort, AfterSync::Publish);

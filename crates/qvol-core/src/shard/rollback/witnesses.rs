@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::cohorts::MAX_COHORT_COUNT;
-use crate::{CohortId, Incarnation, NodeId, Slot, Stamp, WalPosition};
+use crate::{CohortId, DiskHeartbeat, Incarnation, NodeId, Slot, Stamp, WalPosition};
 
 /// For each cohort: its latest stamp, and those of earlier boots that its disk has yet to check.
 const MAX_BOOT_COUNT: usize = 4;
@@ -104,23 +104,22 @@ impl Witnesses {
         self.changed.insert(node);
     }
 
-    /// Records the stamps of a heartbeat, which names each cohort that has replicas in `slot`.
-    /// `is_checked` says that the disk has checked this host's report since its start.
-    pub fn record_heartbeat(
-        &mut self,
-        node: NodeId,
-        slot: Slot,
-        latest: &[Stamp],
-        is_checked: bool,
-    ) {
+    /// Records the stamps of a heartbeat, which names each cohort that has replicas on `disk`.
+    ///
+    /// A checked stamp is dropped only for a later one that the disk holds. Every other fork of the
+    /// disk lacks that one, or the vote that the check has cast.
+    pub fn record_heartbeat(&mut self, node: NodeId, disk: &DiskHeartbeat) {
+        let (slot, latest) = (disk.slot, &disk.stamps);
         for &stamp in latest {
             self.record_stamp(node, WitnessedStamp { slot, stamp });
         }
         let Some(stamps) = self.stamps.get_mut(&node) else { return };
         let old_count = stamps.len();
-        if is_checked {
-            let is_superseded =
-                |old: &mut WitnessedStamp| latest.iter().any(|it| is_superseded_by(&old.stamp, it));
+        if disk.is_checked {
+            let is_superseded = |old: &mut WitnessedStamp| {
+                !disk.lost_cohorts.contains(&old.stamp.cohort)
+                    && latest.iter().any(|it| is_superseded_by(&old.stamp, it))
+            };
             let checked = Vec::from_iter(stamps.extract_if(.., is_superseded));
             if !checked.is_empty() {
                 record_checked(self.checked.entry(node).or_default(), checked);
@@ -206,7 +205,14 @@ mod tests {
                 for index in [1, 2, 3, 3 + boot_number] {
                     stamps.push(build_stamp(first_cohort + index, boot_number));
                 }
-                witnesses.record_heartbeat(NODE, Slot(slot), &stamps, false);
+                let disk = DiskHeartbeat {
+                    slot: Slot(slot),
+                    incarnation: Incarnation::default(),
+                    stamps: stamps.clone(),
+                    lost_cohorts: Vec::new(),
+                    is_checked: false,
+                };
+                witnesses.record_heartbeat(NODE, &disk);
                 let kept = Vec::from_iter(witnesses.list_all(NODE));
                 assert!(stamps.iter().all(|stamp| kept.contains(stamp)));
                 assert!(kept.contains(&build_stamp(first_cohort + 1, 1)));

@@ -18,6 +18,8 @@ pub const FORMAT_VERSION: u32 = 3;
 pub const IDENTITY_KEY: &str = "identity";
 /// Holds the [`Identity::history`] whose repair from the replicas has finished.
 pub const REPAIRED_KEY: &str = "repaired";
+/// The hosts whose names the store has recorded in this history. Absent once at most one is missing.
+pub const SURVEYED_KEY: &str = "surveyed";
 /// Holds the name of the host that runs the reconciler, which rewrites it to renew its lease.
 pub const LEADER_KEY: &str = "leader";
 /// What every node syncs.
@@ -103,6 +105,9 @@ pub struct VolumeRecord {
     pub version: (u64, u64),
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<VolumeId>,
+    /// See [`VolumeConfig::name_owner`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name_owner: Option<VolumeLocation>,
     /// See [`qvol_core::CatalogCopy::duplicates`].
     #[serde(default, alias = "rivals", skip_serializing_if = "Vec::is_empty")]
     pub duplicates: Vec<VolumeLocation>,
@@ -120,6 +125,7 @@ impl From<&VolumeConfig> for VolumeRecord {
             nodes: Vec::from_iter(voters.map(|voter| voter.node).collect::<BTreeSet<_>>()),
             version: (config.version.epoch.number, config.version.generation),
             recovered_from: config.recovered_from,
+            name_owner: config.name_owner.clone(),
             duplicates: Vec::new(),
             is_abandoned: false,
         }
@@ -135,6 +141,7 @@ impl VolumeRecord {
             nodes,
             version: (0, 0),
             recovered_from: None,
+            name_owner: None,
             duplicates: Vec::new(),
             is_abandoned: false,
         }
@@ -164,10 +171,10 @@ impl VolumeRecord {
         VolumeLocation { volume: self.volume, nodes: self.nodes.clone() }
     }
 
-    /// Whether the two have the same volume, size and hosts.
+    /// Whether the two have the same volume, size, hosts and owner of their name.
     pub fn is_equivalent(&self, other: &Self) -> bool {
-        (self.volume, self.size_bytes, &self.nodes)
-            == (other.volume, other.size_bytes, &other.nodes)
+        (self.volume, self.size_bytes, &self.nodes, &self.name_owner)
+            == (other.volume, other.size_bytes, &other.nodes, &other.name_owner)
     }
 }
 

@@ -135,8 +135,9 @@ impl CatalogCopy {
         // Before 0.3.0 a recovery kept the name, and the store may not have followed it yet.
         let is_recovery =
             other_source == Some(config.volume) && !self.is_leftover(&config.name, other);
-        other != config.volume
-            && config.recovered_from != Some(other)
-            && (owner == Some(other) || is_recovery)
+        config.name_owner.as_ref().is_some_and(|owner| owner.volume == other)
+            || (other != config.volume
+                && config.recovered_from != Some(other)
+                && (owner == Some(other) || is_recovery))
     }
 }

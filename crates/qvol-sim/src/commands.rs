@@ -63,9 +63,10 @@ fn parse_call(call: &Call) -> Option<(CommandId, VolumeId, Option<CommandKind>)>
                 CommandAction::Migrate { .. } | CommandAction::CancelMigration => {
                     Some(CommandKind::Migration)
                 }
-                CommandAction::Unfence(_) | CommandAction::SetLimits(_) | CommandAction::Cancel => {
-                    None
-                }
+                CommandAction::Unfence(_)
+                | CommandAction::SetLimits(_)
+                | CommandAction::SetNameOwner(_)
+                | CommandAction::Cancel => None,
             };
             Some((command.id, location.volume, kind))
         }

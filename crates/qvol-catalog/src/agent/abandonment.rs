@@ -11,9 +11,6 @@ use crate::{
     Guard, IntentError, OperationReply, OperationResult, StoreError, Transaction, records::*,
 };
 
-/// A volume that has a quorum has two replicas, so one silent host cannot hide it.
-pub(super) const MAX_SILENT_HOST_COUNT: usize = 1;
-
 /// Flags the record of `name`, or writes a flagged one, and ends a create or delete of `volume` that
 /// waits. The record of another volume stays as it is.
 pub(super) async fn abandon_volume(
@@ -78,8 +75,8 @@ pub(super) async fn release_name(
     Ok(Ok(OperationReply::Done))
 }
 
-/// Whether no host has a replica of the volume. Each of its known hosts must answer, and nearly all
-/// others too, because the catalog may have missed its moves.
+/// Whether no host has a replica of the volume. Every host must answer, because the catalog may have
+/// missed its moves, and a recovery that left a single voter.
 pub(super) async fn is_gone(
     context: &Rc<Context>,
     location: &VolumeLocation,
@@ -97,6 +94,5 @@ pub(super) async fn is_gone(
     }
     let hosts = context.io.get_local_catalog().await?.hosts;
     let answers = join_all(hosts.keys().copied().map(ask_host)).await;
-    let silent_count = answers.iter().filter(|answer| answer.is_none()).count();
-    Ok(silent_count <= MAX_SILENT_HOST_COUNT && !answers.contains(&Some(true)))
+    Ok(answers.iter().all(|answer| *answer == Some(false)))
 }

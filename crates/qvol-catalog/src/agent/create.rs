@@ -13,6 +13,7 @@ use super::{
     follow::may_take_name,
     intent::{is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome},
     io::{Failure, build_reply_error},
+    surveyed_hosts::check_surveyed_hosts,
     volume::{finish_intent, is_deleted_or_abandoned},
 };
 use crate::{Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
@@ -106,6 +107,11 @@ pub(super) async fn place_volume(
             spec.name
         );
         return remove_intent(context, intent, Err(IntentError::Refused(message))).await;
+    }
+
+    // A name that contains its volume's id is unique without the store.
+    if qvol_core::validate_chosen_name(&spec.name).is_ok() {
+        check_surveyed_hosts(context).await?;
     }
 
     let (first, last) = intent.get_volume_range(&spec.name).into_inner();

@@ -81,6 +81,7 @@ pub(super) async fn update_record(
     if let Some(new) = &record
         && stored.as_ref().is_none_or(|it| !it.has_volume(new.volume))
         && new.recovered_from.is_none()
+        && !is_recorded_owner(context, name, new.volume)
         && !may_take_name(context, name, new).await
     {
         record = None;
@@ -134,6 +135,12 @@ async fn choose_owner(
     fallback
 }
 
+/// Whether another volume of `name` has `volume` as its [`VolumeRecord::name_owner`].
+fn is_recorded_owner(context: &Context, name: &str, volume: VolumeId) -> bool {
+    let index = &context.surveyor.state.borrow().volumes;
+    index.find_volumes(name).any(|it| it.name_owner.as_ref().is_some_and(|it| it.volume == volume))
+}
+
 /// Whether a restore has brought `stored` back, after this node had seen its name pass to another volume.
 async fn is_from_backup(context: &Context, name: &str, stored: &VolumeRecord) -> bool {
     let is_repaired = context.syncer.state.borrow().is_repaired;
@@ -163,7 +170,8 @@ async fn read_tombstones(
 pub(super) async fn may_take_name(context: &Context, name: &str, record: &VolumeRecord) -> bool {
     let Ok(cached) = context.io.get_local_catalog().await else { return true };
     let is_cached = cached.volumes.get(name).is_some_and(|listed| listed.volume == record.volume);
-    if is_cached || !context.syncer.state.borrow().is_repaired {
+    let may_lack_names = context.surveyor.state.borrow().may_lack_names;
+    if is_cached || may_lack_names || !context.syncer.state.borrow().is_repaired {
         return true;
     }
     let name_hash = compute_name_hash(name);
@@ -203,10 +211,18 @@ fn plan_record(
     };
     // Before 0.3.0 a recovery kept the name, and the store may have been down until the upgrade.
     if let Some(recovered) = reported.iter().find(|it| it.recovered_from == Some(record.volume))
-        && stored.is_none_or(|it| it.duplicates.iter().all(|it| it.volume != recovered.volume))
+        && stored.is_none_or(|it| !it.has_volume(recovered.volume))
     {
         volumes.insert(record.volume, record.get_location());
         record = (*recovered).clone();
+    }
+    // The volume's own quorum outranks the store, which may have been restored.
+    if let Some(owner) = record.name_owner.clone().filter(|it| !index.is_deleted(it.volume))
+        && find_reported(owner.volume).is_none_or(|it| it.name_owner.is_none())
+    {
+        volumes.insert(record.volume, record.get_location());
+        let known = stored.filter(|it| it.volume == owner.volume).or(find_reported(owner.volume));
+        record = known.cloned().unwrap_or_else(|| VolumeRecord::from_location(owner));
     }
     if let Some(stored) = stored.filter(|it| it.is_abandoned && !index.is_deleted(it.volume)) {
         volumes.entry(stored.volume).or_insert_with(|| stored.get_location());

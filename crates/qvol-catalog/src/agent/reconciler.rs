@@ -11,7 +11,7 @@ use std::{
 
 use futures::{
     StreamExt,
-    future::{OptionFuture, join},
+    future::{OptionFuture, join3},
     stream::FuturesUnordered,
 };
 use qvol_core::{HostCall, REPLICA_COUNT};
@@ -27,6 +27,7 @@ use super::{
     io::{CALL_TIMEOUT, Failure},
     migration::migrate_store,
     reporter::MAX_REPORTED_VOLUME_COUNT,
+    surveyed_hosts::record_surveyed_hosts,
     tombstones::Pruner,
     volume_index::ReportSource,
 };
@@ -98,6 +99,8 @@ struct Reconciler {
     /// The head revision, survey version, names being created and `is_repaired` at the last complete comparison.
     followed: Option<(Revision, u64, BTreeSet<String>, bool)>,
     has_truncated_report: bool,
+    /// The store has no [`SURVEYED_KEY`]. Only the start of a history writes one.
+    has_all_names: bool,
     pruner: Pruner,
     next_reachability_check_time: Duration,
     /// When to compact, and to which revision.
@@ -143,7 +146,11 @@ impl Reconciler {
         self.compact_history(context).await;
         let is_repaired = context.syncer.state.borrow().is_repaired;
         let migration = (!is_repaired && self.followed.is_none()).then(|| migrate_store(context));
-        let (intents, migration) = join(list_intents(context), OptionFuture::from(migration)).await;
+        let surveyed = (!self.has_all_names).then(|| context.io.get_entry(SURVEYED_KEY));
+        let (migration, surveyed) = (OptionFuture::from(migration), OptionFuture::from(surveyed));
+        let (intents, migration, surveyed) =
+            join3(list_intents(context), migration, surveyed).await;
+        let surveyed_entry = surveyed.transpose()?.flatten();
         let intents = intents?;
         migration.transpose()?;
         adopt_intents(context, &intents);
@@ -155,10 +162,12 @@ impl Reconciler {
             }
         }
         self.merge_status_records(context).await?;
+        self.has_all_names = surveyed_entry.is_none();
+        context.surveyor.state.borrow_mut().may_lack_names = !self.has_all_names;
         // The status records may be as old as a backup, so a new reconciler asks the hosts.
         if !is_repaired || self.followed.is_none() {
             context.surveyor.survey_hosts(Duration::ZERO).await?;
-        } else if self.has_truncated_report {
+        } else if self.has_truncated_report || !self.has_all_names {
             context.surveyor.survey_hosts(SURVEY_INTERVAL).await?;
         }
         if is_repaired {
@@ -177,7 +186,15 @@ impl Reconciler {
         });
         let head_revision = context.syncer.state.borrow().head_revision;
         let version = context.surveyor.state.borrow().volumes.version;
-        let inputs = (head_revision, version, creating_names.collect(), is_repaired);
+        let inputs = (head_revision, version, BTreeSet::from_iter(creating_names), is_repaired);
+        let answered_hosts = {
+            let survey = context.surveyor.state.borrow();
+            let is_reported = |name: &String| survey.volumes.find_volumes(name).next().is_some();
+            // `follow_replicas` writes no record for these names.
+            let is_complete =
+                (is_repaired || is_survey_complete) && !inputs.2.iter().any(is_reported);
+            (is_complete && !self.has_all_names).then(|| survey.list_answered_hosts())
+        };
         if self.followed.as_ref() != Some(&inputs) {
             follow_replicas(context, &inputs.2).await?;
             self.followed = Some(inputs);
@@ -187,6 +204,9 @@ impl Reconciler {
             context.committer.commit(Transaction { guards: Vec::new(), writes }).await?;
             tracing::info!("the catalog is repaired");
             context.syncer.refresh().await?;
+        }
+        if let Some((entry, answered_hosts)) = surveyed_entry.zip(answered_hosts) {
+            record_surveyed_hosts(context, entry, answered_hosts).await?;
         }
         restore_drain_intents(context, &intents).await?;
         // A change of reconciler would restart the repair's timeout.

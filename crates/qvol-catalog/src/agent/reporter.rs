@@ -42,6 +42,7 @@ impl Reporter {
         let status = context.io.get_host_status(context.node).await?;
         delete_leftovers(context, &status).await?;
         let catalog = io.get_local_catalog().await?;
+        super::name_owners::update_name_owners(context, &status, &catalog).await?;
         let (report, host) = (build_report(&catalog, &status), status.host);
         let host_key = format!("{HOST_PREFIX}{}", host.name);
         let status_key = format!("{STATUS_PREFIX}{}", host.name);

@@ -15,7 +15,6 @@ use qvol_core::{
 };
 
 use super::{
-    abandonment::MAX_SILENT_HOST_COUNT,
     io::{CALL_TIMEOUT, Failure, Io},
     volume_index::{ReportSource, VolumeIndex},
 };
@@ -78,6 +77,8 @@ pub(super) struct Survey {
     is_expired: bool,
     /// Until then, a volume that has neither a replica nor a tombstone has not been deleted.
     pub may_have_forgotten_deletions: bool,
+    /// The store has [`crate::records::SURVEYED_KEY`]. Only the reconciler sets this.
+    pub may_lack_names: bool,
     /// Counts the resets, to discard replies that were requested before one.
     generation: u64,
 }
@@ -114,13 +115,13 @@ impl Survey {
         pending.collect()
     }
 
-    /// Keeps the names in `cached` whose volume the missing hosts may hold, also after moves that
-    /// `cached` lacks, so that no new volume gets them. Such a record has a size of 0 until a replica reports.
+    /// Keeps the names in `cached` unless every host has answered, because a missing one may hold any of
+    /// their volumes after moves that `cached` lacks. Such a record has a size of 0 until a replica reports.
     pub fn keep_unanswered_names(&mut self, cached: &BTreeMap<String, VolumeLocation>) {
-        let may_hide_quorum = self.count_missing_hosts() > Some(MAX_SILENT_HOST_COUNT);
+        let has_missing_host = self.count_missing_hosts() > Some(0);
         let has_answered = |node| self.hosts.get(node).is_some_and(|host| host.has_answered);
         for (name, location) in cached {
-            if may_hide_quorum
+            if has_missing_host
                 || location.nodes.is_empty()
                 || !location.nodes.iter().all(has_answered)
             {
@@ -148,6 +149,16 @@ impl Survey {
     pub fn count_missing_hosts(&self) -> Option<usize> {
         self.period?;
         Some(self.hosts.values().filter(|observation| !observation.has_answered).count())
+    }
+
+    /// Returns the hosts that have not answered since the last reset, with their names.
+    pub fn list_missing_hosts(&self) -> BTreeMap<NodeId, String> {
+        let missing = self.hosts.iter().filter(|(_, observation)| !observation.has_answered);
+        missing.map(|(node, observation)| (*node, observation.host.name.clone())).collect()
+    }
+
+    pub fn list_answered_hosts(&self) -> BTreeSet<NodeId> {
+        self.hosts.iter().filter(|(_, it)| it.has_answered).map(|(node, _)| *node).collect()
     }
 
     pub fn count_hosts(&self) -> usize {

@@ -260,6 +260,7 @@ impl Syncer {
                     let last_history = history.max(state.history).max(cached_version.0);
                     history = (io.get_time().as_millis() as u64).max(last_history + 1);
                     writes.extend(build_head_writes(io.generate_id()));
+                    writes.push((SURVEYED_KEY.into(), Some("[]".into())));
                 }
                 // A repair migrates the keys of an older format.
                 writes.push((REPAIRED_KEY.into(), None));

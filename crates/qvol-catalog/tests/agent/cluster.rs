@@ -176,6 +176,12 @@ impl Cluster {
         self.hosts[index].disk.0 = MemoryStorage::default();
     }
 
+    /// The host must be down.
+    pub fn clear_cached_volumes(&mut self, index: usize) {
+        let cached = &mut self.hosts[index].disk.1;
+        *cached = CatalogCopy { hosts: cached.hosts.clone(), ..CatalogCopy::default() };
+    }
+
     pub fn list_running_hosts(&self) -> Vec<usize> {
         (0..self.hosts.len()).filter(|index| self.hosts[*index].process.is_some()).collect()
     }

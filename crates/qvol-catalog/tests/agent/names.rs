@@ -1,7 +1,7 @@
 //! Only a deletion that a volume's own quorum commits frees its name.
 
 use qvol_catalog::{
-    records::{VOLUME_PREFIX, VolumeRecord},
+    records::{SURVEYED_KEY, VOLUME_PREFIX, VolumeRecord},
     *,
 };
 use qvol_core::{Call, CallError, NameKind, Reply, VolumeCall, VolumeId, VolumeLocation};
@@ -165,10 +165,13 @@ fn reserved_name_is_freed_once_no_host_can_have_a_replica() {
     cluster.start_host(1);
     cluster.kill_hosts(5..7);
     assert!(matches!(cluster.release_name(), Err(IntentError::Refused(_))));
+    // The one silent host may hold the only voter of a recovery under 0.2.0.
     cluster.start_host(5);
+    assert!(matches!(cluster.release_name(), Err(IntentError::Refused(_))));
+    cluster.start_host(6);
+    cluster.run_for(from_secs(2));
     cluster.release_name().unwrap();
     cluster.create_volume(0, "disk", &[]).unwrap();
-    cluster.start_host(6);
     cluster.run_for(CONVERGENCE_TIME);
     cluster.assert_converged();
     (0..7).for_each(|index| assert!(cluster.get_catalog(index).abandoned_volumes.is_empty()));
@@ -263,18 +266,83 @@ fn abandoned_volume_that_serves_again_is_drained_and_its_deletion_frees_the_name
 }
 
 /// The store and every running host's cache lose the name while its hosts are down.
-pub fn reuse_lost_name() -> (Cluster, [VolumeId; 2]) {
+fn lose_name() -> (Cluster, VolumeId) {
     let mut cluster = Cluster::new(7);
+    cluster.run_for(CONVERGENCE_TIME);
     cluster.kill_hosts([0, 4, 5, 6]);
     cluster.run_for(CONVERGENCE_TIME);
-    let old_volume = cluster.create_volume(1, "disk", &OLD_HOSTS).unwrap().volume;
+    let volume = cluster.create_volume(1, "disk", &OLD_HOSTS).unwrap().volume;
     cluster.kill_hosts(OLD_HOSTS);
     cluster.store = MemoryStore::default();
     cluster.start_hosts([0, 4, 5, 6]);
     cluster.run_for(CONVERGENCE_TIME);
+    (cluster, volume)
+}
+
+/// Gives a lost name to a second volume, as an earlier release does, or a restore that nobody notices.
+pub fn reuse_lost_name() -> (Cluster, [VolumeId; 2]) {
+    let (mut cluster, old_volume) = lose_name();
+    cluster.write_store(vec![(SURVEYED_KEY.into(), None)]);
     let new_volume = cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap().volume;
     cluster.run_for(from_secs(15));
     (cluster, [old_volume, new_volume])
+}
+
+#[test]
+fn lost_name_gets_no_second_volume() {
+    let (mut cluster, volume) = lose_name();
+    let result = cluster.create_volume(0, "disk", &NEW_HOSTS);
+    assert!(matches!(result, Err(IntentError::Pending(_))), "{result:?}");
+    // Hosts that answer one at a time suffice.
+    for index in [1, 2] {
+        cluster.start_host(index);
+        cluster.run_for(CONVERGENCE_TIME);
+        cluster.kill_host(index);
+    }
+    assert_eq!(cluster.list_volumes()["disk"].volume, volume);
+    cluster.assert_name_is_taken(4);
+    cluster.create_volume(5, "other", &NEW_HOSTS).unwrap();
+}
+
+/// Returns a cluster in which every host is down and has lost its cached volumes, after the old volume
+/// has served beside the new one.
+fn lose_caches_of_shared_name() -> (Cluster, [VolumeId; 2]) {
+    let (mut cluster, volumes) = reuse_lost_name();
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.kill_hosts(0..7);
+    (0..7).for_each(|index| cluster.clear_cached_volumes(index));
+    (cluster, volumes)
+}
+
+#[test]
+fn volume_that_lost_its_name_refuses_it_without_the_store_or_a_cache() {
+    let (mut cluster, _) = lose_caches_of_shared_name();
+    cluster.store_fault = StoreFault::Down;
+    cluster.start_hosts(0..4);
+    cluster.run_for(from_secs(10));
+    (0..4).for_each(|index| assert_name_is_refused(&mut cluster, index));
+}
+
+#[test]
+fn unnoticed_restore_does_not_return_a_name_to_the_volume_that_lost_it() {
+    let (mut cluster, [old_volume, new_volume]) = lose_caches_of_shared_name();
+    let location = cluster.list_volumes()["disk"].duplicates[0].clone();
+    let record = VolumeRecord {
+        volume: old_volume,
+        nodes: location.nodes,
+        version: (0, 0),
+        duplicates: Vec::new(),
+        ..cluster.list_volumes()["disk"].clone()
+    };
+    let key = format!("{VOLUME_PREFIX}disk");
+    cluster.write_store(vec![(key, serde_json::to_string(&record).ok())]);
+    cluster.start_hosts(0..4);
+    cluster.run_for(from_secs(5));
+    (0..4).for_each(|index| assert_name_is_refused(&mut cluster, index));
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes()["disk"].volume, new_volume);
+    (0..4).for_each(|index| assert_name_is_refused(&mut cluster, index));
 }
 
 #[track_caller]

@@ -266,7 +266,7 @@ fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
 }
 
 #[test]
-fn create_waits_for_the_repair_but_not_for_ever() {
+fn create_waits_until_the_silent_hosts_can_hide_no_volume() {
     let mut cluster = Cluster::new(6);
     cluster.create_volume(0, "disk", &[3, 4, 5]).unwrap();
     cluster.run_for(from_secs(15));
@@ -281,8 +281,12 @@ fn create_waits_for_the_repair_but_not_for_ever() {
     cluster.kill_host(3);
     cluster.store = MemoryStore::default();
     cluster.run_for(from_secs(40));
-    cluster.create_volume(0, "other", &[]).unwrap();
-    cluster.start_hosts(3..6);
+    assert!(!cluster.get_health(0).is_repairing);
+    let result = cluster.create_volume(0, "other", &[]);
+    assert!(matches!(result, Err(IntentError::Pending(_))), "{result:?}");
+    cluster.start_hosts(3..5);
+    cluster.wait_until("the create", |it| it.list_volumes().contains_key("other"));
+    cluster.start_host(5);
     cluster.run_for(CONVERGENCE_TIME);
     assert_eq!(cluster.list_volumes().len(), 2);
     cluster.assert_converged();

@@ -103,7 +103,7 @@ fn restored_store_frees_the_name_of_a_forgotten_volume() {
 }
 
 #[test]
-fn restored_listing_stays_while_two_hosts_are_silent_and_not_with_one() {
+fn restored_listing_stays_until_every_host_answers() {
     let mut cluster = start_cluster(6);
     let backup = forget_volume(&mut cluster);
     cluster.kill_hosts([2, 5]);
@@ -112,6 +112,9 @@ fn restored_listing_stays_while_two_hosts_are_silent_and_not_with_one() {
     cluster.run_for(2 * CONVERGENCE_TIME);
     assert!(cluster.list_volumes().contains_key("disk"));
     cluster.start_host(5);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().contains_key("disk"));
+    cluster.start_host(2);
     cluster.run_for(CONVERGENCE_TIME);
     assert!(cluster.list_volumes().is_empty());
 }
@@ -133,7 +136,7 @@ fn volume_that_has_lost_every_replica_stays_listed_through_a_restore() {
 }
 
 #[test]
-fn freeing_a_name_deletes_no_replica_of_a_silent_host() {
+fn name_and_replica_of_a_single_silent_host_stay() {
     let mut cluster = start_cluster(5);
     cluster.create_volume(0, "disk", &[2, 3, 4]).unwrap();
     cluster.run_for(CONVERGENCE_TIME);
@@ -149,7 +152,7 @@ fn freeing_a_name_deletes_no_replica_of_a_silent_host() {
     cluster.write_store(vec![(format!("{VOLUME_PREFIX}disk"), Some(record))]);
     cluster.create_volume(0, "other", &[]).unwrap();
     cluster.run_for(CONVERGENCE_TIME);
-    assert!(!cluster.list_volumes().contains_key("disk"));
+    assert!(cluster.list_volumes().contains_key("disk"));
     cluster.start_host(4);
     cluster.run_for(2 * CONVERGENCE_TIME);
     assert!(cluster.list_held_volumes().contains_key("disk"));

@@ -77,6 +77,7 @@ fn list_abandonment_writes(
 /// Returns a cluster whose running hosts never cached `disk`.
 fn create_uncached_volume() -> (Cluster, VolumeId) {
     let mut cluster = Cluster::new(7);
+    cluster.run_for(CONVERGENCE_TIME);
     cluster.kill_hosts([0, 4, 5, 6]);
     cluster.run_for(CONVERGENCE_TIME);
     let volume = cluster.create_volume(1, "disk", &OLD_HOSTS).unwrap().volume;

@@ -70,7 +70,8 @@ impl Gateway {
         }
     }
 
-    /// Each answer may need a dial, so only the hosts of a serving or deleted volume answer.
+    /// Each answer may need a dial, so only the hosts of a serving or deleted volume answer, and those
+    /// that know the owner of a shared name.
     fn answer_broadcasts(&mut self, batch: &BroadcastBatch) {
         let names =
             self.list_own_configs().map(|it| (SearchTarget::from_name(&it.name), it.volume));
@@ -81,7 +82,7 @@ impl Gateway {
                 let range = (target, VolumeId(0))..=(target, VolumeId(u64::MAX));
                 volumes.extend(names.range(range).map(|(_, volume)| *volume));
                 match target {
-                    SearchTarget::Name(_) => {}
+                    SearchTarget::Name(_) => self.send_name_owners(broadcast.origin, target),
                     SearchTarget::Witnesses(restart) => {
                         let stamps = self.witnesses.get(broadcast.origin);
                         let mut own = stamps.iter().filter(|it| it.slot == restart.slot);
@@ -101,9 +102,24 @@ impl Gateway {
         }
     }
 
+    fn send_name_owners(&mut self, origin: NodeId, target: SearchTarget) {
+        let catalog = self.context.directory.get_catalog();
+        let names = catalog.duplicates.keys().filter(|it| SearchTarget::from_name(it) == target);
+        let results = Vec::from_iter(names.filter_map(|name| {
+            let location = catalog.volumes.get(name)?.clone();
+            Some(SearchResult { name: name.clone(), location, hosts: Vec::new() })
+        }));
+        for result in results {
+            self.context.send(origin, Message::SearchResult(Box::new(result)));
+        }
+    }
+
     fn build_search_result(&self, volume: VolumeId) -> Option<SearchResult> {
         let known = self.get_location(volume)?;
-        if !(known.has_controller || (known.is_committed && known.config.is_deleted)) {
+        // Before 0.3.0 a recovery took the name of its source.
+        let has_taken_name = known.config.has_legacy_name && known.config.recovered_from.is_some();
+        let is_deleted = known.is_committed && known.config.is_deleted;
+        if !(known.has_controller || is_deleted || has_taken_name) {
             return None;
         }
         let mut nodes = BTreeSet::from([self.context.id]);

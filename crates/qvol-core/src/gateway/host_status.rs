@@ -123,6 +123,7 @@ fn find_record_limit<'a>(
     let mut record_count = 0;
     configs.find_map(|config| {
         record_count += config.writer.fences.len() + config.writer.list_unfenced_records().count();
+        record_count += config.writer.former_holders.len() + config.writer.unrecorded_readers.len();
         (record_count > MAX_PAGE_RECORD_COUNT).then_some(config.volume)
     })
 }

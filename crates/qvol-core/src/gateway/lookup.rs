@@ -75,7 +75,7 @@ impl Lookups {
 
     pub fn record_search_result(&mut self, result: &SearchResult) {
         self.update_resolutions(&result.name, |resolution| {
-            resolution.add_hint(result.location.clone())
+            resolution.record_search_result(result.location.clone())
         });
     }
 

@@ -6,7 +6,8 @@
 //! hosts.
 //!
 //! Only a committed deletion frees a name, so a volume that serves is normally the only one of its
-//! name. If the store lost the name, or an earlier release reused it, the lookup refuses it.
+//! name. If the store lost the name, or an earlier release reused it, the lookup refuses it. The volume
+//! that has lost its name records that in its own config, so the refusal needs no store and no cache.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +26,8 @@ use crate::{
 const HINT_TIMEOUT: Duration = from_millis(300);
 /// How long a host or the store has to name a second volume, before the one that serves is used.
 const PROBE_TIMEOUT: Duration = from_millis(250);
+/// How long a search has to find the new owner of a legacy name, while the store does not answer.
+const SEARCH_TIMEOUT: Duration = from_millis(500);
 /// A candidate's hosts are asked in each lease interval, and one answer may be lost.
 const CONFIRMATION_LIFETIME: Duration = LEASE_INTERVAL.saturating_mul(3);
 /// Outlasts an election, and the lease of a member that has missed its volume's deletion.
@@ -102,6 +105,10 @@ pub(crate) struct Resolution {
     contested_at: Option<Duration>,
     /// The volumes that hosts have named during this resolution.
     found: BTreeMap<VolumeId, VolumeLocation>,
+    /// Those that a search has named, each of which may own the name.
+    search_results: BTreeSet<VolumeId>,
+    /// When the search for another owner of a legacy name started.
+    searched_at: Option<Duration>,
     lookup: NameLookup,
     /// The most hosts that any host that answered knows.
     max_host_count: usize,
@@ -121,7 +128,12 @@ impl Resolution {
         !self.lookup.asked.is_empty() || self.lookup.store_asked_at.is_some()
     }
 
-    pub fn add_hint(&mut self, hint: VolumeLocation) {
+    pub fn record_search_result(&mut self, location: VolumeLocation) {
+        self.search_results.insert(location.volume);
+        self.add_hint(location);
+    }
+
+    fn add_hint(&mut self, hint: VolumeLocation) {
         self.found.insert(hint.volume, hint);
     }
 
@@ -188,6 +200,10 @@ impl Resolution {
             .extend(remembered.filter(|it| !has_store_answered || is_hinted(it.volume)).cloned());
         hints.extend(configs.iter().map(|config| VolumeLocation::from(&**config)));
 
+        let routes = hints.iter().filter_map(|hint| context.routes.get(hint.volume));
+        let owners = Vec::from_iter(routes.filter_map(|it| it.config.as_ref()?.name_owner.clone()));
+        hints.extend(owners);
+
         let mut candidates: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for hint in hints.iter().filter(|hint| self.selector.allows_id(hint.volume)) {
             if !context.routes.add_hint(hint, context.now).is_deleted {
@@ -229,7 +245,8 @@ impl Resolution {
         {
             // With one candidate, the store was asked only for a hint.
             let is_complete = self.selector.id.is_some()
-                || !(self.lookup.is_awaiting_host(now)
+                || !((config.has_legacy_name && self.look_for_other_owner(context))
+                    || self.lookup.is_awaiting_host(now)
                     || (self.contested_at.is_some() && self.lookup.is_awaiting_store(now)));
             if is_complete {
                 return Some(Ok(config.clone()));
@@ -243,6 +260,19 @@ impl Resolution {
         None
     }
 
+    /// Asks the store who owns the name, or else all hosts. Returns whether an answer may still come.
+    fn look_for_other_owner(&mut self, context: &mut Context) -> bool {
+        let now = context.now;
+        self.ask_store(context);
+        if self.lookup.get_store_answer_time().is_some() {
+            return false;
+        } else if self.lookup.is_awaiting_store(now) {
+            return true;
+        }
+        context.searches.request_target(self.get_search_target(), now);
+        now < *self.searched_at.get_or_insert(now) + SEARCH_TIMEOUT
+    }
+
     /// Whether one of `candidates`, which has no majority, owns the name of the serving `config`.
     fn has_other_owner<'a>(
         &self,
@@ -251,10 +281,17 @@ impl Resolution {
         mut candidates: impl Iterator<Item = &'a VolumeId>,
     ) -> bool {
         let stored_owner = self.lookup.get_stored_location().map(|location| location.volume);
+        let catalog = context.directory.get_catalog();
+        let is_unverified = config.has_legacy_name && self.lookup.get_store_answer_time().is_none();
         candidates.any(|&other| {
             let source =
                 context.routes.get(other).and_then(|it| it.config.as_ref()?.recovered_from);
-            context.directory.get_catalog().is_name_owned_by(config, stored_owner, other, source)
+            let is_found_owner = is_unverified
+                && self.search_results.contains(&other)
+                && other != config.volume
+                && config.recovered_from != Some(other)
+                && !catalog.is_leftover(&config.name, other);
+            is_found_owner || catalog.is_name_owned_by(config, stored_owner, other, source)
         })
     }
 

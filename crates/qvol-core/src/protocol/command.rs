@@ -37,6 +37,8 @@ pub enum CommandAction {
     /// Ends the fences of clients that the operator knows to be dead.
     Unfence(Vec<ClientId>),
     SetLimits(LimitsChange),
+    /// Sets [`VolumeConfig::name_owner`].
+    SetNameOwner(Option<crate::VolumeLocation>),
     /// Commits a config that changes nothing. The outcome is that of the command with the same id.
     Cancel,
 }

@@ -105,6 +105,12 @@ pub struct VolumeConfig {
     pub is_deleted: bool,
     /// The volume that `qvol volume recover` made this one from.
     pub recovered_from: Option<VolumeId>,
+    /// A release before 0.3.0 created the volume, and may have given `name` to another one since.
+    #[serde(default)]
+    pub has_legacy_name: bool,
+    /// Another volume that has been given `name`. While this is set, the plain name does not open this one.
+    #[serde(default)]
+    pub name_owner: Option<crate::VolumeLocation>,
     /// The name that the volume had before its first recovery. The guest's disk serial derives from it.
     #[serde(default)]
     pub original_name: Option<String>,

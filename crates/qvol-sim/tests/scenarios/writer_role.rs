@@ -507,6 +507,53 @@ fn a_tool_that_returns_right_after_its_disconnect_is_not_fenced() {
 }
 
 #[test]
+fn a_handover_fences_the_first_of_two_writers_with_one_id() {
+    for (second_node, is_released) in [(F, true), (B, true), (F, false)] {
+        run_scenario(|cluster| {
+            let first = start_writer(cluster, F, build_proxied_client());
+            let second = start_writer(cluster, second_node, build_proxied_client());
+            if !is_released {
+                hand_over(cluster);
+            }
+            cluster.disconnect_client(second);
+            wait_until_no_holder(cluster);
+            if is_released {
+                hand_over(cluster);
+            }
+            cluster.run_for(TIMEOUT);
+            cluster.start_write(first, X);
+            let write = wait_for_last_request(cluster, first);
+            assert_eq!(cluster.wait_for_outcome(write), REFUSED);
+            cluster.disconnect_client(first);
+            wait_until_no_fence(cluster);
+        });
+    }
+}
+
+#[test]
+fn a_delete_needs_no_force_once_more_readers_than_records_have_left() {
+    let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+    let build_reader = |label| ClientIdentity { label: Some(label), ..build_proxied_client() };
+    let readers = Vec::from_iter((0..32).map(|it| connect_as(cluster, A, build_reader(it))));
+    let unrecorded_reader = connect_as(cluster, F, build_reader(32));
+    let partition = cluster.partition(&[F], &[A, B, C, D, E]);
+    readers.into_iter().for_each(|reader| cluster.disconnect_client(reader));
+    cluster.run_for(TIMEOUT * 3);
+    let delete = CommandAction::Delete(DeleteCondition::Unused);
+    let outcome = decide_command(cluster, &delete);
+    assert!(
+        matches!(&outcome, CommandOutcome::Refused(it) if it.contains("reader")),
+        "{outcome:?}"
+    );
+
+    cluster.disconnect_client(unrecorded_reader);
+    cluster.run_for(TIMEOUT * 3);
+    cluster.remove_rules(&partition);
+    cluster.run_for(TIMEOUT * 3);
+    assert_eq!(decide_command(cluster, &delete), CommandOutcome::Done);
+}
+
+#[test]
 fn a_full_fence_list_refuses_the_handover_and_drops_no_fence() {
     let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
     let cluster = &mut Cluster::new(options, 16 * 4096);

@@ -44,8 +44,9 @@ def check_name(cluster, expected):
     check_promise(set(labels.values()) == {expected}, f"the plain name gave {labels}")
 
 
-def check_name_is_refused(cluster):
-    labels = read_labels(cluster, "disk", 30)
+def check_name_is_refused(cluster, names=None):
+    names = names or filter(cluster.is_node_running, cluster.nodes)
+    labels = {name: cluster.try_read_label(name, "disk", 30) for name in names}
     is_refused = all("several volumes" in label for label in labels.values())
     check_promise(is_refused, f"the plain name gave {labels}")
 
@@ -91,6 +92,26 @@ def old_majority_returns(method):
     cluster.start_nodes(*new_hosts)
     cluster.retry_cli(command)
     check_name(cluster, "new")
+
+
+@register_case("recover", "abandon")
+def old_majority_returns_while_store_is_down(method):
+    """The old volume's running hosts have not cached the conflict, and hold no replica of the new one."""
+    cluster = lose_majority(program="QVOL_0_2_0")
+    old_id = cluster.show_volume()["id"]
+    if method == "recover":
+        cluster.retry_cli("volume recover disk --yes")
+        cluster.write_block("node1", "new")
+        cluster.wait_until_healthy()
+    else:
+        cluster.retry_cli(f"volume delete disk --id {old_id} --without-majority")
+        cluster.create_volume(nodes=RUNNING_HOSTS[1:])
+    upgrade_cluster(cluster)
+    cluster.etcd.kill()
+    cluster.kill_nodes("node1")
+    cluster.start_nodes("node2", "node3")
+    assert cluster.try_read_label("node2", f"disk:{old_id}", 30) == "old"
+    check_name_is_refused(cluster, ["node2", "node3"])
 
 
 @register_case()

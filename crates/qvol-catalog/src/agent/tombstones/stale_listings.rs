@@ -10,7 +10,7 @@ use qvol_core::{VolumeId, VolumeLocation};
 
 use crate::{
     Guard, StoreError, Transaction,
-    agent::{abandonment::MAX_SILENT_HOST_COUNT, context::Context, io::Failure},
+    agent::{context::Context, io::Failure},
     records::*,
 };
 
@@ -62,19 +62,16 @@ impl NewListings {
         let mut stale = Vec::new();
         {
             let survey = context.surveyor.state.borrow();
-            let silent =
-                Vec::from_iter(catalog.hosts.keys().filter(|it| survey.is_unreachable(**it)));
+            let have_all_answered = !catalog.hosts.keys().any(|it| survey.is_unreachable(*it));
             let may_have_forgotten = survey.may_have_forgotten_deletions;
-            if silent.is_empty() && !may_have_forgotten {
+            if have_all_answered && !may_have_forgotten {
                 self.unconfirmed.retain(|_, (_, due_time)| now < *due_time);
             }
             for (name, (volume, due_time)) in
                 self.unconfirmed.iter_mut().filter(|(_, it)| it.1 <= now)
             {
                 *due_time = now + REPORT_TIMEOUT;
-                // A recovered volume starts with one voter.
-                let has_answer = catalog.volumes[name].nodes.iter().any(|it| !silent.contains(&it));
-                if may_have_forgotten && has_answer && silent.len() <= MAX_SILENT_HOST_COUNT {
+                if may_have_forgotten && have_all_answered {
                     stale.push((name.as_str(), *volume));
                 }
             }

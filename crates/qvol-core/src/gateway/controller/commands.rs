@@ -112,6 +112,13 @@ fn apply_action(
             draft.limits = change.apply_to(draft.limits)?;
             return Ok(Some(format!("set the limits: {}", draft.limits)));
         }
+        CommandAction::SetNameOwner(owner) => {
+            draft.name_owner = owner.clone();
+            return Ok(Some(match owner {
+                Some(owner) => format!("lost its plain name to volume {}", owner.volume),
+                None => "regained its plain name".to_owned(),
+            }));
+        }
         CommandAction::Cancel => return Ok(None),
     };
     if let Some(writer) = role.finish_change(&draft.writer, change) {
@@ -145,8 +152,13 @@ fn may_delete(
             clients.join(", ")
         ));
     }
-    if config.writer.has_unrecorded_reader && !is_forced {
-        return Err("it has had more readers at once than it can record, and one may return".into());
+    let mut unrecorded = config.writer.unrecorded_readers.iter().map(|it| it.session);
+    if let Some(session) = unrecorded.find(|it| !sessions.is_live(context.now, *it))
+        && !is_forced
+        && !sessions.is_new(context)
+    {
+        let frontend = context.directory.get_host_name(session.frontend);
+        return Err(format!("a reader on {frontend} has not disconnected, and may return"));
     }
     let absent = readers.iter().find(|reader| !sessions.is_live(context.now, reader.session));
     if let Some(ClientRecord { client, session, .. }) =
@@ -158,5 +170,5 @@ fn may_delete(
         ));
     }
     // The next report of its frontend shows whether a recorded reader is still there.
-    Ok(is_forced || readers.is_empty())
+    Ok(is_forced || (readers.is_empty() && config.writer.unrecorded_readers.is_empty()))
 }

@@ -130,6 +130,7 @@ impl Session {
             && (self.is_deleted
                 || (self.connections.departures.is_empty()
                     && !self.queue.has_orphaned_writes()
+                    && self.config.writer.find_unrecorded_readers(self.id).is_none()
                     && context.get_elapsed(self.closed_at) > LINGER_TIME))
     }
 
@@ -137,6 +138,7 @@ impl Session {
     pub fn is_stopped(&self) -> bool {
         self.is_deleted
             || (self.list_leaving_clients().next().is_none()
+                && self.config.writer.find_unrecorded_readers(self.id).is_none_or(|it| it.has_id)
                 && !self.config.writer.has_plain_reader(self.id))
     }
 

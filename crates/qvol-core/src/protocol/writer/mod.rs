@@ -82,6 +82,14 @@ pub struct Successor {
     pub record: Option<ClientRecord>,
 }
 
+/// Stands for the tools of `session` that have no [`ClientRecord`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UnrecordedReaders {
+    pub session: SessionId,
+    /// One of them has an ID, so it may reconnect to the frontend's next start.
+    pub has_id: bool,
+}
+
 /// A client with an ID sent NBD_CMD_DISC, or a plain tool closed its last connection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Departure {
@@ -131,6 +139,10 @@ pub struct WriterState {
     pub last_suffix: u64,
     /// One client with an ID, or plain tools that share the role.
     pub holders: Vec<ClientRecord>,
+    /// One record for each `NAME@ID` that wrote on a new connection before an earlier one had ended.
+    /// The earlier one may belong to another process, so a handover fences these too. They block nobody.
+    #[serde(default)]
+    pub former_holders: Vec<ClientRecord>,
     pub successor: Option<Successor>,
     /// Former holders and successors that have not ended.
     pub fences: Vec<ClientRecord>,
@@ -139,8 +151,9 @@ pub struct WriterState {
     pub fence_generation: u64,
     /// The guests without the role, each tool with an ID, and one plain tool for each session.
     pub readers: Vec<ClientRecord>,
-    /// A tool has found no room in `readers`, so nothing shows when the last reader has left.
-    pub has_unrecorded_reader: bool,
+    /// The sessions with a tool that has found no room in `readers`.
+    #[serde(default)]
+    pub unrecorded_readers: Vec<UnrecordedReaders>,
     pub grant: Option<Grant>,
     /// A connection outside the group of `grant` has written since this number was issued.
     pub floor: ConnectionNumber,
@@ -195,10 +208,15 @@ impl WriterState {
         self.readers.iter().any(|reader| reader.session == session && reader.client.is_plain())
     }
 
+    pub fn find_unrecorded_readers(&self, session: SessionId) -> Option<UnrecordedReaders> {
+        self.unrecorded_readers.iter().find(|readers| readers.session == session).copied()
+    }
+
     /// Whether `departure` through `session` ends a record. The tools in `readers` need none.
     pub fn is_changed_by(&self, session: SessionId, departure: &Departure) -> bool {
         let guests = self.readers.iter().filter(|reader| reader.client.is_guest());
-        let mut records = self.holders.iter().chain(self.get_successor_record()).chain(guests);
+        let holders = self.holders.iter().chain(&self.former_holders);
+        let mut records = holders.chain(self.get_successor_record()).chain(guests);
         records.any(|record| departure.ends_record(session, record, false))
             || self.fences.iter().any(|fence| departure.ends_record(session, fence, true))
     }

@@ -4,7 +4,7 @@ use super::{
     Access, ClientRecord, ConnectionNumber, Departure, Grant, MAX_CLIENT_COUNT, MAX_FENCE_COUNT,
     Refusal, Successor, WriterState, WritingGroup, find_record,
 };
-use crate::{ClientId, GuestName, MachineId, SessionId};
+use crate::{ClientId, ClientName, GuestName, MachineId, SessionId};
 
 /// The next state, while it is made. A method that fails changes nothing.
 pub(crate) struct WriterChange {
@@ -43,10 +43,11 @@ impl WriterChange {
         (self.state != *previous).then_some(WriterState { generation, ..self.state })
     }
 
-    /// Counts the guests among the readers too, because an adoption fences them.
+    /// Counts the former holders and the guests among the readers too, which may become fences.
     fn check_room(&self, added_count: usize) -> Result<(), Refusal> {
         let guest_count = self.state.readers.iter().filter(|it| it.client.is_guest()).count();
-        let has_room = self.state.fences.len() + guest_count + added_count <= MAX_FENCE_COUNT;
+        let fence_count = self.state.fences.len() + self.state.former_holders.len();
+        let has_room = fence_count + guest_count + added_count <= MAX_FENCE_COUNT;
         (has_room || added_count == 0).then_some(()).ok_or(Refusal::TooManyRecords)
     }
 
@@ -71,6 +72,18 @@ impl WriterChange {
         let previous = std::mem::replace(&mut self.state.holders, Vec::from_iter(next));
         self.add_fences(previous);
         self.revoke_grant();
+    }
+
+    fn add_former_holder(&mut self, holder: ClientRecord) -> Result<(), Refusal> {
+        match self.state.former_holders.iter_mut().find(|it| it.client.may_be(&holder.client)) {
+            // The record now stands for several connections, so no single NBD_CMD_DISC ends it.
+            Some(record) => record.connection = ConnectionNumber::default(),
+            None => {
+                self.check_room(1)?;
+                self.state.former_holders.push(holder);
+            }
+        }
+        Ok(())
     }
 
     /// Drops a successor that has not connected.
@@ -103,6 +116,7 @@ impl WriterChange {
         state.fences.retain(|fence| !has_ended(fence, true));
         state.readers.retain(|reader| !has_ended(reader, false));
         state.holders.retain(|holder| !has_ended(holder, false));
+        state.former_holders.retain(|holder| !has_ended(holder, false));
         state.successor.take_if(|it| it.record.as_ref().is_some_and(|it| has_ended(it, false)));
         if had_holder && !state.has_holder() {
             self.promote_successor();
@@ -214,7 +228,12 @@ impl WriterChange {
             return Ok(());
         }
 
-        if is_successor {
+        if matches!(client.name, ClientName::Proxied(_))
+            && let Some(holder) = find_record(&state.holders, client)
+            && holder.connection != new.connection
+        {
+            self.add_former_holder(holder.clone())?;
+        } else if is_successor {
             self.promote_successor();
         } else if let Some(name) = client.get_guest_name().filter(|_| state.guest_id.is_none()) {
             self.adopt_volume(name.id.clone(), new.clone());
@@ -264,9 +283,11 @@ impl WriterChange {
         self.fence_successor().ok_or(Refusal::NoSuccessor)
     }
 
-    /// Fences the holders and the successor, even beyond [`MAX_FENCE_COUNT`].
+    /// Fences the holders, the former holders and the successor, even beyond [`MAX_FENCE_COUNT`].
     pub fn fence_writers(&mut self) {
         self.fence_successor();
+        let former_holders = std::mem::take(&mut self.state.former_holders);
+        self.add_fences(former_holders);
         self.replace_holders(None);
     }
 
@@ -276,7 +297,8 @@ impl WriterChange {
         let count_tools =
             |records: &[ClientRecord]| records.iter().filter(|it| is_tool(it)).count();
         let added_count = count_tools(&self.state.holders);
-        if added_count > 0 && count_tools(&self.state.fences) + added_count > MAX_FENCE_COUNT {
+        let fence_count = count_tools(&self.state.fences) + self.state.former_holders.len();
+        if added_count > 0 && fence_count + added_count > MAX_FENCE_COUNT {
             return Err(Refusal::TooManyRecords);
         }
         self.fence_writers();

@@ -146,7 +146,8 @@ impl WriterRole {
                 && record.client.is_plain()
                 && state.readers.contains(record)
         };
-        let ended = state.list_unfenced_records().chain(&state.fences).filter(|it| has_ended(it));
+        let records = state.list_unfenced_records().chain(&state.fences);
+        let ended = records.chain(&state.former_holders).filter(|it| has_ended(it));
         for record in ended.chain(state.readers.iter().filter(|it| has_left(it))) {
             if !is_shared(record) && !self.ended_records.contains(record) {
                 self.ended_records.push(record.clone());
@@ -225,6 +226,7 @@ impl WriterRole {
             || reports.iter().any(|(session, report, _)| {
                 report.has_requests()
                     || state.readers.iter().any(|reader| !reader.client.is_guest())
+                    || state.find_unrecorded_readers(*session).is_some()
                     || find_unrecorded_tool(state, *session, report).is_some()
             });
         if has_work {
@@ -335,6 +337,8 @@ impl WriterRole {
         };
         records.extend(state.fences.iter().filter(is_due));
         if !records.is_empty() && self.check_backoff.try_attempt(now, interval) {
+            // These block nobody, so they cause no check of their own.
+            records.extend(state.former_holders.iter().filter(is_due));
             sessions.send_client_checks(context, group, &records);
         }
     }

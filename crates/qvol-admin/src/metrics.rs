@@ -59,7 +59,10 @@ impl Collector for Snapshot {
         write_store(&mut writer, &self.store)?;
         write_requests(&mut writer, &self.event_loop)?;
         write_connections(&mut writer, &self.event_loop)?;
-        if let Some(host) = &self.host {
+        if let Some(mut host) = self.host.clone() {
+            let id = host.host.get_id();
+            host.volumes.retain(|status| status.is_counted_by(id));
+            let host = &host;
             write_host(&mut writer, host)?;
             write_volumes(&mut writer, host, &self.catalog)?;
             writer.write_gauges(
@@ -257,7 +260,12 @@ fn write_volumes(
         ("unavailable", VolumeState::Unavailable),
     ];
     let counts = states.map(|(label, state)| (label, list_volumes(state).count() as f64));
-    writer.write_gauges("volumes", "Volumes whose controller runs here.", "state", counts)?;
+    writer.write_gauges(
+        "volumes",
+        "Volumes whose controller runs here, or in a `qvol attach` that this host reports for.",
+        "state",
+        counts,
+    )?;
 
     let list_ages = |state| {
         list_volumes(state).map(|volume| (&*volume.config.name, volume.state_age.as_secs_f64()))

@@ -427,7 +427,9 @@ fn describe_host(
         retained_replica_count: counts.retained_count,
         diverged_replica_count: counts.diverged_count,
         leftover_replica_count: counts.leftover_count,
-        controller_count: status.map_or(0, |status| status.volumes.len()),
+        controller_count: status.map_or(0, |status| {
+            status.volumes.iter().filter(|it| !it.config.version.epoch.node.is_frontend()).count()
+        }),
         uptime_seconds: status.map(|status| status.uptime.as_secs()),
         capacity_bytes: status.map(|status| status.space.capacity_bytes),
         free_bytes: status.map(|status| status.space.free_bytes),

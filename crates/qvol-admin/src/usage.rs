@@ -203,10 +203,11 @@ pub(crate) async fn build_top(cluster: &Cluster, query: TopQuery) -> ApiResult<T
 }
 
 fn describe_volume((controller, status): (&String, VolumeStatus)) -> Option<BusyVolume> {
+    let node = status.config.version.epoch.node;
     Some(BusyVolume {
         name: status.config.name.clone(),
         id: status.config.volume.to_string(),
-        controller: controller.clone(),
+        controller: if node.is_frontend() { node.to_string() } else { controller.clone() },
         limits: status.config.limits.into(),
         usage: status.usage.as_deref()?.into(),
     })

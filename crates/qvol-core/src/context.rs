@@ -11,6 +11,7 @@ use crate::{
     discovery::routes::Routes,
     discovery::search::Searches,
     flow::{DeadlineQueue, PeerLatencies},
+    gateway::frontend::Suspicions,
     incident::Incidents,
     paths::PathFault,
 };
@@ -22,6 +23,8 @@ pub(crate) enum Timer {
     Controller(VolumeId),
     /// A retransmission.
     Candidate(VolumeId),
+    /// The end of a wait for a late controller.
+    Session(VolumeId),
     /// The deferred messages to this peer leave.
     Batch(Endpoint),
 }
@@ -45,6 +48,7 @@ pub(crate) struct Context {
     pub searches: Searches,
     pub peers: Peers,
     pub latencies: PeerLatencies,
+    pub suspicions: Suspicions,
     pub path_faults: Arc<[PathFault]>,
     pub deadlines: DeadlineQueue<Timer>,
     /// The volumes whose controller has held entries for a member without credit since the last slow tick.
@@ -88,6 +92,7 @@ impl Context {
             directory,
             routes: Routes::default(),
             peers: Peers::default(),
+            suspicions: Suspicions::default(),
             path_faults: Arc::default(),
             buffering_volumes: BTreeSet::new(),
             commit_times: Vec::new(),

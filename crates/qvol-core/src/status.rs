@@ -145,6 +145,21 @@ pub struct VolumeStatus {
     pub usage: Option<Box<crate::VolumeUsage>>,
 }
 
+impl VolumeStatus {
+    /// Whether the metrics of `host`, which has reported this status, count the volume. Each member
+    /// reports a controller in a standalone frontend, and the first that is reachable counts it.
+    pub fn is_counted_by(&self, host: NodeId) -> bool {
+        let is_absent =
+            |it: &MemberStatus| matches!(it.state, MemberState::Unreachable | MemberState::Lost);
+        !self.config.version.epoch.node.is_frontend()
+            || self
+                .members
+                .iter()
+                .find(|it| !is_absent(it))
+                .is_some_and(|it| it.member.node == host)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MemberState {

@@ -11,6 +11,10 @@ pub(crate) const SLOW_TICK: Duration = from_millis(50);
 /// Leases and session reports repeat at this interval, all at once, so that a host pair exchanges
 /// one packet for all its volumes. Three can be lost within the default `failure_timeout`.
 pub(crate) const LEASE_INTERVAL: Duration = from_millis(250);
+/// A standalone frontend probes a controller that has been silent for this long while a request waits.
+pub(crate) const PROBE_DELAY: Duration = from_millis(25);
+/// It has the controller replaced if the probe gets no answer for this long, or as long as it expects.
+pub(crate) const MIN_PROBE_TIMEOUT: Duration = from_millis(100);
 /// A client counts as connected until two reports of its frontend are missing.
 pub(crate) const CONNECTED_TIMEOUT: Duration = LEASE_INTERVAL.saturating_mul(3);
 /// Saving witnessed stamps, and other work that no request waits for, repeats at this interval.

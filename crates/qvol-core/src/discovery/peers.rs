@@ -50,6 +50,10 @@ impl Peers {
         }
     }
 
+    pub fn record_mass_outage(&mut self, now: Duration) {
+        self.mass_outage_at = Some(now);
+    }
+
     pub fn record_sent_heartbeat(&mut self, node: NodeId, may_skip_next: bool) {
         self.peers.entry(node).and_modify(|peer| peer.may_skip_heartbeat = may_skip_next);
     }
@@ -88,7 +92,7 @@ impl Peers {
 
     /// Whether so many peers are down that they are more likely cut off than lost. Replacing their
     /// replicas would then fill the remaining disks and links for nothing.
-    fn is_mass_outage(&self, now: Duration) -> bool {
+    pub fn is_mass_outage(&self, now: Duration) -> bool {
         let down_count = self.peers.keys().filter(|node| self.is_down(**node, now)).count();
         down_count > 2 && down_count * 4 > self.peers.len()
     }

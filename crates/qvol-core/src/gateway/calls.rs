@@ -123,7 +123,7 @@ impl Gateway {
             }
             Call::Volume(location, call) => {
                 let route = context.routes.add_hint(location, context.now);
-                let (controller, volume) = (route.controller, location.volume);
+                let (controller, relay, volume) = (route.controller, route.relay, location.volume);
                 if route.is_deleted {
                     let result = route.config.as_ref().map_or(Err(CallError::Deleted), |config| {
                         call.get_result_after_deletion(config)
@@ -138,7 +138,9 @@ impl Gateway {
                     return;
                 };
                 outgoing.epoch = controller;
-                context.send(epoch.node, Message::CallVolume { token, volume, call: call.clone() });
+                // No host can dial a standalone frontend, so a member forwards the call.
+                let node = relay.filter(|_| epoch.node.is_frontend()).unwrap_or(epoch.node);
+                context.send(node, Message::CallVolume { token, volume, call: call.clone() });
             }
             _ => return,
         }

@@ -41,8 +41,9 @@ pub(crate) struct Candidate {
     /// Its number is 0 until the pre-vote has succeeded.
     epoch: Epoch,
     highest_number: u64,
-    /// The controller that consents to being replaced.
+    /// The controller whose lease does not count, because it consents or its frontend finds it late.
     handover_from: Option<Epoch>,
+    is_failover: bool,
     phase: Phase,
     phase_started_at: Duration,
     backoff: Backoff,
@@ -61,7 +62,12 @@ pub(crate) struct Takeover {
 }
 
 impl Candidate {
-    pub fn new(context: &Context, config: &VolumeConfig, handover_from: Option<Epoch>) -> Self {
+    pub fn new(
+        context: &Context,
+        config: &VolumeConfig,
+        handover_from: Option<Epoch>,
+        is_failover: bool,
+    ) -> Self {
         Self {
             // `config` only says whom to ask. Without its version, any replica's own replaces it.
             config: Arc::new(VolumeConfig { version: ConfigVersion::default(), ..config.clone() }),
@@ -69,6 +75,7 @@ impl Candidate {
             epoch: Epoch { number: 0, node: context.id, incarnation: context.incarnation },
             highest_number: 0,
             handover_from,
+            is_failover,
             phase: Phase::PreVote { granted_at: BTreeMap::new() },
             phase_started_at: context.now,
             backoff: Backoff::default(),
@@ -319,7 +326,7 @@ impl Candidate {
         }
         let reason = if previous_epoch == Epoch::default() {
             "first controller"
-        } else if self.handover_from.is_some() {
+        } else if !self.is_failover {
             "handover"
         } else {
             config.failover_streak = config.failover_streak.saturating_add(1);

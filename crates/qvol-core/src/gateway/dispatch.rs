@@ -3,7 +3,7 @@
 use super::Gateway;
 use crate::{
     ControllerMessage, Endpoint, FrontendMessage, HostCall, Location, Member, Message, NameQuery,
-    NodeId, Part, ReplicaAddress, ReplicaReply, SessionAddress, Slot, VolumeId,
+    NodeId, Part, ReplicaAddress, ReplicaReply, SessionAddress, Slot, VolumeCall, VolumeId,
     gateway::controller::Controller, gateway::shard_calls::Caller,
 };
 
@@ -19,6 +19,7 @@ impl Gateway {
         }
         let is_host = self.is_host();
         let context = &mut self.context;
+        context.suspicions.record_message(from, context.now);
         let local_slot = match sender.part {
             Part::Shard(slot) if from == context.id => Some(slot),
             _ => None,
@@ -46,9 +47,40 @@ impl Gateway {
                 Some(slot) => self.shard_calls.handle_reply(context, slot, token, result),
                 None => self.finish_call(token, result),
             },
-            Message::TakeOver(config) if !is_host => {
+            Message::TakeOver(config) if !self.may_run_controllers => {
                 if let Some(session) = self.frontend.mark_dirty(config.volume) {
                     session.handle_resignation(context, config.version.epoch);
+                }
+            }
+            _ if !self.may_run_controllers => {}
+
+            Message::FromReplica(address, reply) => {
+                if let Part::Shard(slot) = sender.part {
+                    self.handle_replica_reply(from, slot, address, reply);
+                }
+            }
+            Message::ToController(address, message) => {
+                self.handle_frontend_message(from, address, message)
+            }
+            Message::TakeOver(config) => self.handle_takeover_request(from, config, false),
+            Message::FailOver(config) => self.handle_takeover_request(from, config, true),
+            Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, &heartbeat),
+            Message::Locate(volume) => {
+                self.send_to_holders(volume, &message);
+                self.send_location(from, volume);
+            }
+            Message::ReplicaAllocated { volume, token, result } => {
+                if let Some(controller) = self.controllers.get_mut(&volume) {
+                    controller.handle_replica_allocated(token, result);
+                    self.dirty_controllers.insert(volume);
+                }
+            }
+            Message::CallVolume { token, volume, call } => {
+                self.handle_volume_call(from, token, volume, call)
+            }
+            Message::ForwardedCall { caller, token, volume, call } => {
+                if self.controllers.contains_key(&volume) {
+                    self.handle_volume_call(caller, token, volume, call);
                 }
             }
             _ if !is_host => {}
@@ -60,24 +92,12 @@ impl Gateway {
                     self.handle_shard_update(slot, *update);
                 }
             }
-            Message::FromReplica(address, reply) => {
-                if let Part::Shard(slot) = sender.part {
-                    self.handle_replica_reply(from, slot, address, reply);
-                }
-            }
-            Message::ToController(address, message) => {
-                self.handle_frontend_message(from, address, message)
-            }
             Message::ToFrontend(address, _) => context.send(address.session.frontend, message),
-            Message::TakeOver(config) => self.handle_takeover_request(from, config),
+            Message::ForwardedStamps(stamps) => self.record_forwarded_stamps(stamps),
+            Message::ControllerStatus(status) => self.record_controller_status(from, *status),
 
-            Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, &heartbeat),
             Message::GetCatalog { host_digest, volume_digest } => {
                 self.answer_catalog_request(from, host_digest, volume_digest)
-            }
-            Message::Locate(volume) => {
-                self.send_to_holders(volume, &message);
-                self.send_location(from, volume);
             }
             Message::Broadcasts(batch) => self.handle_broadcasts(from, &batch),
             Message::StartSearch(targets) => self.start_frontend_search(from, &targets),
@@ -91,21 +111,18 @@ impl Gateway {
                 let call = HostCall::CreateReplica { volume, required_bytes };
                 self.shard_calls.forward_call(context, &self.shards, caller, &call);
             }
-            Message::ReplicaAllocated { volume, token, result } => {
-                if let Some(controller) = self.controllers.get_mut(&volume) {
-                    controller.handle_replica_allocated(token, result);
-                    self.dirty_controllers.insert(volume);
-                }
-            }
             Message::CallHost { token, call } => self.answer_host_call(sender, token, call),
-            Message::CallVolume { token, volume, call } => {
-                match self.controllers.get_mut(&volume) {
-                    Some(controller) => {
-                        controller.handle_call(context, from, token, call);
-                        self.dirty_controllers.insert(volume);
-                    }
-                    None => self.send_location(from, volume),
-                }
+        }
+    }
+
+    fn handle_volume_call(&mut self, from: NodeId, token: u64, volume: VolumeId, call: VolumeCall) {
+        if let Some(controller) = self.controllers.get_mut(&volume) {
+            controller.handle_call(&self.context, from, token, call);
+            self.dirty_controllers.insert(volume);
+        } else {
+            self.send_location(from, volume);
+            if self.is_host() {
+                self.forward_call(from, token, volume, call);
             }
         }
     }
@@ -165,9 +182,13 @@ impl Gateway {
             return;
         }
         if address.epoch.node != context.id {
-            // Each new destination costs the transport memory.
-            if !is_relayed && is_known_host(address.epoch.node) {
-                context.send(address.epoch.node, Message::ToController(address, message));
+            // Each new destination that can be dialed costs the transport memory.
+            let node = address.epoch.node;
+            if !is_relayed
+                && !context.id.is_frontend()
+                && (node.is_frontend() || is_known_host(node))
+            {
+                context.send(node, Message::ToController(address, message));
             }
             return;
         }

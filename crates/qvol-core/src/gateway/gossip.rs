@@ -53,7 +53,9 @@ impl Gateway {
             .chain(self.shards.get_configs().flat_map(|config| config.list_nodes()))
             .collect();
         peers.remove(&context.id);
-        context.peers.set_nodes(&peers, context.now);
+        // A standalone frontend gets heartbeats, and sends none.
+        let hosts = peers.iter().copied().filter(|node| !node.is_frontend()).collect();
+        context.peers.set_nodes(&hosts, context.now);
         let stamps = self.shards.list_disks().flat_map(|(_, disk)| &disk.stamps).copied().collect();
         let state = (stamps, context.directory.get_host_digest());
         if self.gossip.state != state {
@@ -100,6 +102,9 @@ impl Gateway {
     }
 
     pub(super) fn send_heartbeat(&mut self, node: NodeId) {
+        if !self.is_host() {
+            return;
+        }
         let context = &mut self.context;
         let disks = self.shards.list_heartbeats(node);
         let is_known = !disks.is_empty() && disks.iter().all(|disk| disk.is_checked);
@@ -109,6 +114,7 @@ impl Gateway {
             && context.settings.replace_delay >= MIN_REPLACE_DELAY_FOR_SKIPPING;
         let heartbeat = Heartbeat {
             may_skip_next,
+            is_mass_outage: context.peers.is_mass_outage(context.now),
             disks,
             introduction: context.directory.get_own_host().filter(|_| !is_known).cloned(),
             host_digest: context.directory.get_host_digest(),
@@ -124,9 +130,7 @@ impl Gateway {
         if node == self.context.id {
             return;
         }
-        if self.is_host() {
-            self.send_heartbeat(node);
-        }
+        self.send_heartbeat(node);
         if !self.is_host() || self.context.peers.get_free_bytes(node).is_none() {
             self.pull_catalog(node);
         }
@@ -159,6 +163,9 @@ impl Gateway {
     pub(super) fn handle_heartbeat(&mut self, from: NodeId, heartbeat: &Heartbeat) {
         let context = &mut self.context;
         context.peers.record_heartbeat(from, heartbeat, context.now);
+        if heartbeat.is_mass_outage && context.id.is_frontend() {
+            context.peers.record_mass_outage(context.now);
+        }
         if let Some(host) = &heartbeat.introduction {
             context.directory.merge_host(from, host);
         }

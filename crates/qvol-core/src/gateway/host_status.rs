@@ -16,7 +16,7 @@ const MAX_PAGE_ID_COUNT: usize = 16 << 10;
 
 impl Gateway {
     pub(super) fn list_busy_volumes(&self) -> Vec<VolumeStatus> {
-        let statuses = self.controllers.values().filter_map(|it| it.build_status(&self.context));
+        let statuses = self.list_volume_statuses(VolumeId::default(), |_| true);
         let mut statuses = Vec::from_iter(
             statuses.filter(|it| it.usage.as_ref().is_some_and(|it| it.totals != it.earlier)),
         );
@@ -79,9 +79,7 @@ impl Gateway {
             boot_number: first_disk.map_or(0, |disk| disk.boot_number),
             marker: first_disk.map(|disk| disk.marker).unwrap_or_default(),
             is_pinned: first_disk.is_some() && disks().all(|disk| disk.is_pinned),
-            volumes: (self.controllers.range(first_volume..))
-                .filter(|(_, controller)| scope.includes(&controller.get_config().name))
-                .filter_map(|(_, controller)| controller.build_status(context))
+            volumes: (self.list_volume_statuses(first_volume, |name| scope.includes(name)))
                 .take(MAX_PAGE_CONFIG_COUNT + 1)
                 .collect(),
             replicas: (self.shards.list_statuses(context))

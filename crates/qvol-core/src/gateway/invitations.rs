@@ -12,12 +12,21 @@ const MAX_FRONTEND_CANDIDATE_COUNT: usize = 4096;
 const MAX_VOTER_COUNT: usize = 2 * REPLICA_COUNT;
 
 impl Gateway {
-    pub(super) fn handle_takeover_request(&mut self, from: NodeId, config: Arc<VolumeConfig>) {
+    /// `is_failover` says that the controller is late, and has not asked for a successor.
+    pub(super) fn handle_takeover_request(
+        &mut self,
+        from: NodeId,
+        config: Arc<VolumeConfig>,
+        is_failover: bool,
+    ) {
         let handover_from = Some(config.version.epoch);
-        let config =
-            if from.is_frontend() { self.choose_safe_config(&config) } else { Some(config) };
+        let config = if from.is_frontend() && from != self.context.id {
+            self.choose_safe_config(&config)
+        } else {
+            Some(config)
+        };
         if let Some(config) = config.filter(|config| self.context.has_paths_to_quorum(config)) {
-            self.start_candidacy(&config, handover_from);
+            self.start_candidacy(&config, handover_from, is_failover);
         }
     }
 

@@ -19,6 +19,7 @@ mod rendezvous;
 mod resolution;
 mod shard_calls;
 mod shard_updates;
+mod standalone_controllers;
 mod timers;
 
 use std::{
@@ -29,7 +30,7 @@ use std::{
 use self::{
     calls::OutgoingCall, candidate::Candidate, controller::Controller, frontend::Frontend,
     gossip::Gossip, local_shards::LocalShards, lookup::Lookups, name_queries::StoreQueries,
-    shard_calls::ShardCalls, timers::Timers,
+    shard_calls::ShardCalls, standalone_controllers::PublishedStatuses, timers::Timers,
 };
 use crate::{
     CallResult, CatalogCopy, CertificateExpiry, Channel, ClientCheck, ClientId, CloseKind,
@@ -46,7 +47,8 @@ use crate::{
 pub enum Role {
     /// Runs controllers, serves clients and speaks for its shards. `version` and `is_draining` are ignored.
     Host(HostInfo),
-    /// Only serves clients (`qvol attach`). It accepts no peer connection.
+    /// Only serves clients (`qvol attach`). It accepts no peer connection. If `preferred_controller`
+    /// is `id`, it runs its volumes' controllers itself, which needs a host certificate.
     Frontend { id: NodeId, preferred_controller: Option<NodeId> },
 }
 
@@ -113,6 +115,8 @@ pub struct Gateway {
     witnesses: Witnesses,
     controllers: BTreeMap<VolumeId, Controller>,
     dirty_controllers: BTreeSet<VolumeId>,
+    may_run_controllers: bool,
+    published_statuses: PublishedStatuses,
     candidates: BTreeMap<VolumeId, Candidate>,
     lookups: Lookups,
     store_queries: StoreQueries,
@@ -153,6 +157,8 @@ impl Gateway {
             witnesses: Witnesses::default(),
             controllers: BTreeMap::new(),
             dirty_controllers: BTreeSet::new(),
+            may_run_controllers: preferred_controller == Some(id),
+            published_statuses: PublishedStatuses::default(),
             candidates: BTreeMap::new(),
             lookups: Lookups::default(),
             store_queries: StoreQueries::default(),
@@ -221,6 +227,8 @@ impl Gateway {
                 controller.flush(&mut self.context);
                 if controller.is_finished(&self.context) {
                     self.controllers.remove(&volume);
+                } else if !self.is_host() {
+                    self.publish_new_config(volume);
                 }
             }
         }
@@ -248,6 +256,7 @@ impl Gateway {
     pub fn handle_link_up(&mut self, peer: Endpoint, channel: Channel) {
         if channel == Channel::Control {
             self.broadcast_graph.record_link_change(peer.node, true, self.context.now);
+            self.context.suspicions.record_connection(peer.node);
             self.introduce_host(peer.node);
         }
         for controller in self.controllers.values_mut() {

@@ -49,7 +49,12 @@ impl Gateway {
         self.context.is_overloaded = is_overloaded;
         self.timers.next_tick_at = now + get_tick_interval(is_overloaded);
         let is_lease_due = now >= self.timers.next_lease_at;
-        self.update_shards(false);
+        if self.is_host() {
+            self.update_shards(false);
+        } else {
+            self.forward_stamps(false);
+            self.context.commit_times.clear();
+        }
         let context = &mut self.context;
         self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));
         context
@@ -86,6 +91,7 @@ impl Gateway {
                         candidate.retransmit(&mut self.context);
                     }
                 }
+                Timer::Session(volume) => self.frontend.check_controller(&mut self.context, volume),
                 Timer::Batch(peer) => self.context.send_deferred(peer),
             }
         }
@@ -114,9 +120,15 @@ impl Gateway {
         self.send_heartbeats(&turns);
         if !self.is_host() {
             self.send_rendezvous_keepalives(&turns);
+            self.maintain_standalone_controllers(round);
         }
         if round.is_multiple_of(HEARTBEAT_ROUNDS.into()) {
-            self.update_shards(true);
+            if self.is_host() {
+                self.update_shards(true)
+            } else {
+                self.forward_stamps(true)
+            }
+            self.remove_old_statuses();
             self.shard_calls.remove_abandoned(&self.context);
             self.locate_orphans();
             self.context.routes.remove_idle(self.context.now);
@@ -146,28 +158,40 @@ impl Gateway {
         self.candidates
             .retain(|volume, candidate| candidate.is_viable(&self.context, due.contains(volume)));
         for (config, handover_from) in elections {
-            self.start_candidacy(&config, handover_from);
+            self.start_candidacy(&config, handover_from, handover_from.is_none());
         }
     }
 
-    pub(super) fn start_candidacy(&mut self, config: &VolumeConfig, handover_from: Option<Epoch>) {
+    pub(super) fn start_candidacy(
+        &mut self,
+        config: &VolumeConfig,
+        handover_from: Option<Epoch>,
+        is_failover: bool,
+    ) {
         let is_stopped =
             self.context.is_stopping || self.context.incidents.is_stopped(config.volume);
         if !is_stopped && self.candidates.len() < MAX_CANDIDATE_COUNT {
             let candidate = self.candidates.entry(config.volume);
             candidate
-                .or_insert_with(|| Candidate::new(&self.context, config, handover_from))
+                .or_insert_with(|| {
+                    Candidate::new(&self.context, config, handover_from, is_failover)
+                })
                 .retransmit(&mut self.context);
         }
     }
 
-    /// Each `attempt` asks the next possible successor.
     pub(super) fn hand_over_controllers(&mut self, attempt: usize) {
-        for controller in self.controllers.values() {
-            let successors = controller.list_successors(&self.context);
-            if let Some(node) = successors.get(attempt % successors.len().max(1)) {
-                self.context.send(*node, Message::TakeOver(controller.get_config().clone()));
-            }
+        for volume in Vec::from_iter(self.controllers.keys().copied()) {
+            self.hand_over_controller(volume, attempt);
+        }
+    }
+
+    /// Each `attempt` asks the next possible successor.
+    pub(super) fn hand_over_controller(&mut self, volume: VolumeId, attempt: usize) {
+        let Some(controller) = self.controllers.get(&volume) else { return };
+        let successors = controller.list_successors(&self.context);
+        if let Some(node) = successors.get(attempt % successors.len().max(1)) {
+            self.context.send(*node, Message::TakeOver(controller.get_config().clone()));
         }
     }
 }

@@ -200,7 +200,7 @@ impl Proposer {
             node,
             Directory::new(CatalogCopy::default()),
         );
-        let machine = Machine::Candidate(Candidate::new(&context, config, None));
+        let machine = Machine::Candidate(Candidate::new(&context, config, None, true));
         let mut proposer = Self {
             context,
             machine,

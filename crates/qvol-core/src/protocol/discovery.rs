@@ -18,6 +18,8 @@ pub struct Heartbeat {
     pub is_to_peer: bool,
     /// The sender is overloaded, and may leave out its next heartbeat.
     pub may_skip_next: bool,
+    /// Many of the sender's peers are down. A standalone frontend has too few peers to see that.
+    pub is_mass_outage: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BlockRun, BroadcastBatch, CallResult, CatalogCopy, ControllerMessage, Entry, Epoch,
     FrontendMessage, GatewayUpdate, Heartbeat, HostCall, IoReply, Location, Member, NameAnswer,
-    QueryResult, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, Reply, SearchResult,
-    SearchTarget, Segment, SessionAddress, ShardUpdate, StoredName, VolumeCall, VolumeConfig,
-    VolumeId, WitnessReport,
+    NodeId, QueryResult, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, Reply,
+    SearchResult, SearchTarget, Segment, SessionAddress, ShardUpdate, StoredName, VolumeCall,
+    VolumeConfig, VolumeId, WitnessReport,
 };
 
 /// The connections of a host pair, separate so that bulk data never delays a heartbeat or a write.
@@ -98,6 +98,20 @@ pub enum Message {
     CallReply {
         token: u64,
         result: CallResult,
+    },
+
+    /// A standalone frontend asks the receiver to replace the late controller of `config.version.epoch`.
+    FailOver(Arc<VolumeConfig>),
+    /// A controller in a standalone frontend has these stamps stored, by the node whose disks they describe.
+    ForwardedStamps(Vec<(NodeId, Vec<crate::WitnessedStamp>)>),
+    /// Such a controller has its members report this.
+    ControllerStatus(Box<crate::VolumeStatus>),
+    /// A member passes a [`Self::CallVolume`] of `caller` on to such a controller.
+    ForwardedCall {
+        caller: NodeId,
+        token: u64,
+        volume: VolumeId,
+        call: VolumeCall,
     },
 
     // These stay within a process. They come last, because the wire numbers the variants.
@@ -210,18 +224,22 @@ impl Message {
             Self::ToReplica(_, ReplicaRequest::Configure(_))
             | Self::ToFrontend(_, ControllerMessage::Status(_))
             | Self::Location(_)
+            | Self::ControllerStatus(_)
+            | Self::FailOver(_)
             | Self::TakeOver(_) => CONFIG_BYTES,
+            Self::ForwardedStamps(stamps) => stamps.iter().map(|it| size_of_val(&*it.1)).sum(),
             _ => 0,
         };
         HEADER_BYTES + body_bytes
     }
 
-    /// Whether a standalone frontend may send this message. The others need a node's certificate.
+    /// Whether a frontend certificate may send this message. The others need a host certificate.
     pub fn is_allowed_from_frontend(&self) -> bool {
         matches!(
             self,
             Self::ToController(..)
                 | Self::TakeOver(_)
+                | Self::FailOver(_)
                 | Self::GetCatalog { .. }
                 | Self::Locate(_)
                 | Self::FindName { .. }

@@ -26,7 +26,11 @@ impl Message {
             Self::WitnessReport(report) => {
                 report.stamps.iter().map(|it| it.stamp.boot_number).fold(0, u64::max)
             }
-            Self::TakeOver(config) => get_max_config_counter(config),
+            Self::ForwardedStamps(stamps) => {
+                stamps.iter().flat_map(|it| &it.1).map(|it| it.stamp.boot_number).fold(0, u64::max)
+            }
+            Self::ControllerStatus(status) => get_max_config_counter(&status.config),
+            Self::TakeOver(config) | Self::FailOver(config) => get_max_config_counter(config),
             Self::NameFound(NameAnswer { locations, .. }) => locations
                 .iter()
                 .map(|location| get_max_config_counter(&location.config))

@@ -96,6 +96,12 @@ impl Run {
     fn new(plan: Plan) -> Self {
         let mut world = World::new(plan.world.clone());
         world.trace(format_args!("{plan:?}"));
+        // By the seed itself, so that no other choice of a seed changes.
+        for frontend in world.list_nodes().skip(plan.world.host_count) {
+            if plan.world.seed >> (3 + frontend - plan.world.host_count) & 1 == 1 {
+                world.set_preferred_controller(frontend, frontend);
+            }
+        }
         let mut rng = world.rng.fork();
         world.link_conditions = plan.links;
         world.history.writes_zeroes_as_data = true;

@@ -58,7 +58,16 @@ impl World {
         marker.is_some()
     }
 
-    /// Restarts a standalone frontend, which then asks for its controllers to run on `host`.
+    /// Whether `node` is a host, or a standalone frontend that runs its own controllers.
+    pub fn has_host_certificate(&self, node: NodeIndex) -> bool {
+        match self.machines[node].role {
+            Role::Host(_) => true,
+            Role::Frontend { id, preferred_controller } => preferred_controller == Some(id),
+        }
+    }
+
+    /// Restarts a standalone frontend, which then asks for its controllers to run on `host`. If that is
+    /// `frontend` itself, it has a host certificate.
     pub fn set_preferred_controller(&mut self, frontend: NodeIndex, host: NodeIndex) {
         let (id, preferred_controller) = (self.get_node_id(frontend), Some(self.get_node_id(host)));
         self.machines[frontend].role = Role::Frontend { id, preferred_controller };

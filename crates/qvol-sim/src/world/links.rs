@@ -127,7 +127,7 @@ impl World {
     ) {
         assert_ne!(from, to, "a node sent itself {message:?}");
         assert!(
-            self.is_host(from) || message.is_allowed_from_frontend(),
+            self.has_host_certificate(from) || message.is_allowed_from_frontend(),
             "a standalone frontend sent {message:?}"
         );
         let (now, conditions) = (self.get_time(), self.link_conditions);

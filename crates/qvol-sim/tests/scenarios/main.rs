@@ -6,6 +6,7 @@
 #[macro_use]
 mod cluster;
 mod absent_clients;
+mod attach_controllers;
 mod backpressure;
 mod bottlenecks;
 mod commands;
@@ -13,6 +14,7 @@ mod departures;
 mod divergence;
 mod doubt;
 mod durability;
+mod early_failover;
 mod flow_faults;
 mod full_disks;
 mod guests;

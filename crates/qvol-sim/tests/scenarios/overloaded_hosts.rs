@@ -4,15 +4,16 @@ use crate::cluster::*;
 
 const PEER_COUNT: usize = 18;
 
-/// Returns a busy writer on the standalone frontend, whose controller runs on A. Every poll of A takes 20 ms.
-fn start_overloaded_cluster() -> (Cluster, ClientIndex) {
+const FRONTEND: NodeIndex = PEER_COUNT + 2;
+
+/// Returns a busy writer on `writer_node`, whose controller runs on A. Every poll of A takes 20 ms.
+fn start_overloaded_cluster(writer_node: NodeIndex) -> (Cluster, ClientIndex) {
     let options = WorldOptions { host_count: PEER_COUNT + 2, ..build_options() };
     let mut cluster = Cluster::new(options, 16 * 4096);
     let placements = Vec::from_iter((D..PEER_COUNT).step_by(2).map(|node| vec![A, node, node + 1]));
     cluster.create_volumes(4096, &placements);
-    let frontend = cluster.list_nodes().end - 1;
-    cluster.set_preferred_controller(frontend, A);
-    let client = cluster.attach_writer(frontend);
+    cluster.set_preferred_controller(FRONTEND, A);
+    let client = cluster.attach_writer(writer_node);
     cluster.wait_for_controller(A);
     cluster.set_workload(client, Some(Workload { unaligned_percent: 0, ..Workload::default() }));
     cluster.set_poll_time(A, Some(from_millis(20)));
@@ -33,7 +34,7 @@ fn count_periodic_messages(cluster: &mut Cluster) -> [usize; 2] {
 
 #[test]
 fn overloaded_host_sends_few_leases_and_heartbeats_until_it_has_cpu_again() {
-    let (mut cluster, client) = start_overloaded_cluster();
+    let (mut cluster, client) = start_overloaded_cluster(A);
     let epoch_count = cluster.count_epochs(VOLUME);
     let [lease_count, heartbeat_count] = count_periodic_messages(&mut cluster);
     assert!(lease_count <= 8 && heartbeat_count <= 3, "{lease_count}, {heartbeat_count}");
@@ -48,16 +49,23 @@ fn overloaded_host_sends_few_leases_and_heartbeats_until_it_has_cpu_again() {
 
 #[test]
 fn overloaded_controller_that_loses_power_is_replaced() {
-    let (mut cluster, client) = start_overloaded_cluster();
+    let (mut cluster, client) = start_overloaded_cluster(FRONTEND);
     cluster.stop_workload(client);
     cluster.cut_power(A);
     let stall = cluster.time_write(client, X);
-    assert!(stall < from_millis(4000), "{stall:?}");
+    assert!(stall < from_millis(250), "{stall:?}");
+}
+
+#[test]
+fn overloaded_host_renews_the_leases_of_a_remote_client_in_every_round() {
+    let (mut cluster, _) = start_overloaded_cluster(FRONTEND);
+    let [lease_count, heartbeat_count] = count_periodic_messages(&mut cluster);
+    assert!(lease_count >= 31 && heartbeat_count <= 3, "{lease_count}, {heartbeat_count}");
 }
 
 #[test]
 fn overloaded_controller_notices_a_paused_member() {
-    let (mut cluster, _) = start_overloaded_cluster();
+    let (mut cluster, _) = start_overloaded_cluster(A);
     cluster.set_paused(C, true);
     cluster.run_for(from_millis(5000));
     let is_usual = match_request!(Lease(lease) if !lease.is_idle);

@@ -27,7 +27,7 @@ pub const DISK_FAULTS: [Fault; 3] = [
 ];
 
 /// Runs a workload through `fault` on `node` and through its end.
-fn check_stall(
+pub fn check_stall(
     cluster: &mut Cluster,
     client: ClientIndex,
     fault: Fault,

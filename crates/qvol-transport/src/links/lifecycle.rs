@@ -172,7 +172,8 @@ impl Links {
             Purpose::Probe if !is_dialed => return self.accept_probe(index),
             _ => {}
         }
-        if id.is_frontend() && [hello.from, hello.to] != [Part::Gateway; 2] {
+        let may_reach_part = hello.to == Part::Gateway || connection.has_host_certificate();
+        if id.is_frontend() && !(hello.from == Part::Gateway && may_reach_part) {
             return Err(ConnectionError::Protocol("a frontend's hello names a shard"));
         }
         if let Some(certificate) = &connection.certificate {

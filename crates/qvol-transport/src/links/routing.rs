@@ -6,7 +6,7 @@
 use qvol_core::{MAX_MESSAGE_BYTES, Weight, paths::Symptom};
 
 use super::*;
-use crate::mailbox::PushError;
+use crate::{credentials::Permission, mailbox::PushError};
 
 /// What a queued connection counts for in a mailbox, so that a hung shard holds 256 descriptors at most.
 const CONNECTION_BYTES: usize = MAX_MAILBOX_BYTES / 256;
@@ -57,6 +57,13 @@ fn find_link(local: Part, peer: Endpoint, channel: Channel) -> (Part, LinkKey) {
     match channel {
         Channel::Control => (Part::Gateway, LinkKey { peer: peer.node.into(), channel }),
         _ => (local, LinkKey { peer, channel }),
+    }
+}
+
+impl Connection {
+    /// With one, a standalone frontend may run controllers, and so reach the shards.
+    pub(super) fn has_host_certificate(&self) -> bool {
+        self.identity.as_ref().is_some_and(|it| it.role.has_permission(Permission::RunNode))
     }
 }
 
@@ -129,8 +136,11 @@ impl Links {
         else {
             return Err(ConnectionError::Protocol("a message came before the hello"));
         };
-        let is_between_gateways = [from, to] == [Part::Gateway; 2];
-        if node.is_frontend() && !(is_between_gateways && message.is_allowed_from_frontend()) {
+        let is_allowed = |connection: &Connection| {
+            connection.has_host_certificate()
+                || (to == Part::Gateway && message.is_allowed_from_frontend())
+        };
+        if node.is_frontend() && !(from == Part::Gateway && is_allowed(&self.connections[index])) {
             return Err(ConnectionError::Protocol(
                 "a frontend sent a message that only a host may",
             ));

@@ -22,7 +22,8 @@ pub struct AttachArgs {
     /// The Unix socket on which to serve NBD
     #[arg(long, value_name = "PATH")]
     socket: PathBuf,
-    /// Prefer this node as the controller of the volumes written here
+    /// Prefer this node as the controller of the volumes written here [default: this process, with
+    /// a host certificate]
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
     /// Serve only these volumes [default: all]
@@ -59,7 +60,8 @@ impl AttachArgs {
         let instance = format!("{machine}:{}", socket.display());
         let id =
             credentials.get_identity().get_node_id(Some(&instance)).map_err(anyhow::Error::msg)?;
-        let preferred_controller = self.node.as_deref().map(NodeId::from_name);
+        let own_id = (credentials.get_identity().role == Role::Host).then_some(id);
+        let preferred_controller = self.node.as_deref().map(NodeId::from_name).or(own_id);
         let role = qvol_core::Role::Frontend { id, preferred_controller };
         let mut options = Options {
             gateway: runtime::build_gateway_options(role, read_machine_id(), &config.node),

@@ -3,8 +3,8 @@
 //! Frequent leases only make a failover fast, and nobody waits for one while no other node's frontend
 //! has the volume open. A member that is asked for the volume cuts its lease to the usual length.
 //!
-//! An overloaded host uses the same leases for volumes in use. Their failover can then take
-//! `IDLE_LEASE_INTERVAL` longer.
+//! An overloaded host also uses them for the volumes that only its own clients use, since those
+//! clients fail with it.
 
 use std::time::Duration;
 

@@ -612,8 +612,9 @@ impl Controller {
         prefers_idle_leases: bool,
         is_idle_lease_due: impl Fn(NodeId) -> bool,
     ) {
-        self.activity.set_prefers_idle_leases(prefers_idle_leases);
-        let is_in_use = self.is_busy() || self.sessions.has_remote(context);
+        let has_remote = self.sessions.has_remote(context);
+        self.activity.set_prefers_idle_leases(prefers_idle_leases && !has_remote);
+        let is_in_use = self.is_busy() || has_remote;
         self.activity.renew_leases(context, &mut self.replication, is_in_use, is_idle_lease_due);
     }
 

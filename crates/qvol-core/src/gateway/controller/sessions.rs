@@ -259,7 +259,7 @@ impl Sessions {
                 continue;
             }
             let message = ControllerMessage::CheckClients { asked_at, clients };
-            if frontend.is_frontend() && !self.is_live(context.now, id) {
+            if frontend.is_frontend() && frontend != context.id && !self.is_live(context.now, id) {
                 for node in list_rendezvous_hosts(context.directory.get_catalog(), frontend) {
                     context.send(node, build_message(group, id, message.clone()));
                 }

@@ -3,6 +3,7 @@
 mod connection;
 mod connections;
 mod departures;
+mod failover;
 mod pieces;
 mod queue;
 mod session;
@@ -12,6 +13,7 @@ use std::{
     sync::Arc,
 };
 
+pub(crate) use self::failover::Suspicions;
 use self::session::Session;
 use crate::{
     AttachmentStatus, ClientCheck, ClientId, ClientState, ClientStates, CloseKind, ConnectionId,
@@ -78,6 +80,16 @@ impl Frontend {
     pub fn start_draining(&mut self, id: ConnectionId) {
         if let Some(session) = self.find_session(id) {
             session.connections.start_draining(id);
+        }
+    }
+
+    pub fn has_session(&self, volume: VolumeId) -> bool {
+        self.sessions.contains_key(&volume)
+    }
+
+    pub fn check_controller(&mut self, context: &mut Context, volume: VolumeId) {
+        if let Some(session) = self.sessions.get_mut(&volume) {
+            session.check_controller(context, self.preferred_controller);
         }
     }
 

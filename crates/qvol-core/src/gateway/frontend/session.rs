@@ -5,13 +5,14 @@ use std::{sync::Arc, time::Duration};
 use super::{
     connections::{Connections, RoleView},
     departures::LINGER_TIME,
+    failover::{Probe, ProbeAction},
     queue::RequestQueue,
 };
 use crate::{
     AttachmentStatus, ClientId, CloseKind, ConnectionId, ControllerMessage, Epoch, Event,
     FrontendMessage, IoRequest, Location, Message, NodeId, NumberedConnection, SessionAddress,
     SessionId, SessionReport, SessionStatus, VolumeConfig, VolumeLocation, Weight,
-    context::Context,
+    context::{Context, Timer},
     flow::Backoff,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
@@ -50,6 +51,7 @@ pub(crate) struct Session {
     needs_retransmit: bool,
     resigned_epoch: Option<Epoch>,
     takeover_request_count: u8,
+    probe: Probe,
 }
 
 impl Session {
@@ -76,6 +78,7 @@ impl Session {
             needs_retransmit: false,
             resigned_epoch: None,
             takeover_request_count: 0,
+            probe: Probe::default(),
         }
     }
 
@@ -167,6 +170,7 @@ impl Session {
         if address.session != self.id || Some(address.epoch) != self.epoch {
             return;
         }
+        self.probe.record_message(context.now);
         match message {
             ControllerMessage::Reply { number, result } => {
                 self.queue.handle_reply(context, number, result)
@@ -217,6 +221,7 @@ impl Session {
             && self.relay.is_none()
         {
             context.latencies.record_renewal(epoch, previous_at, context.now);
+            self.probe.record_status(context, epoch.node);
         }
         (self.path_at, self.answered_at) = (context.now, context.now);
         let old_config = std::mem::replace(&mut self.config, status.config);
@@ -279,6 +284,39 @@ impl Session {
         }
     }
 
+    /// Probes a silent controller, and asks for a successor if it is late. A node's own clients have
+    /// their controller with them, and a reader must not move the writer's.
+    pub fn check_controller(&mut self, context: &mut Context, preferred: Option<NodeId>) {
+        let Some(epoch) = self.epoch.filter(|epoch| epoch.node != context.id) else { return };
+        if !context.id.is_frontend()
+            || self.status_at.is_none()
+            || self.relay.is_some()
+            || self.config.writer.get_holder_session().is_some_and(|holder| holder != self.id)
+        {
+            return;
+        }
+        match self.probe.advance(context, epoch.node, self.queue.get_oldest_submission()) {
+            Some(ProbeAction::SendProbe) => {
+                if let Some(report) = self.last_report.clone() {
+                    self.send_report(context, report);
+                }
+            }
+            Some(ProbeAction::FailOver(index)) => {
+                let voters = self.config.voters.iter().map(|voter| voter.node);
+                let others = voters.filter(|node| Some(*node) != preferred);
+                let mut successors = (preferred.into_iter().chain(others))
+                    .filter(|node| *node != epoch.node && !context.is_impaired(*node));
+                if let Some(node) = successors.nth(index) {
+                    context.send(node, Message::FailOver(self.config.clone()));
+                }
+            }
+            None => {}
+        }
+        context
+            .deadlines
+            .set_deadline(Timer::Session(self.config.volume), self.probe.get_deadline());
+    }
+
     /// A relay that has never answered may have been cut off together with this frontend.
     fn get_path_timeout(&self, context: &Context, next_relay: Option<NodeId>) -> Duration {
         let is_unproven = self.relay.is_some() && self.status_at < Some(self.path_at);
@@ -290,15 +328,28 @@ impl Session {
     }
 
     /// Follows the route to a newer controller, and relays if the direct path stays silent.
-    fn update_path(&mut self, context: &mut Context) {
+    fn update_path(&mut self, context: &mut Context, preferred: Option<NodeId>) {
         let Some(route) = context.routes.get(self.config.volume) else { return };
         if route.controller > self.epoch {
             self.epoch = route.controller;
-            self.relay = None;
-            self.status_at = None;
+            (self.status_at, self.probe) = (None, Probe::default());
+            // Nobody can dial a standalone frontend, and only its members are sure to have a link.
+            let needs_relay =
+                self.epoch.is_some_and(|it| it.node.is_frontend() && it.node != context.id);
+            self.relay = route.relay.filter(|relay| needs_relay && *relay != context.id);
+            // An earlier process of this frontend ran that controller, so its lease need not run out.
+            if preferred == Some(context.id)
+                && context.id.is_frontend()
+                && let Some(config) = route.config.clone()
+                && config.version.epoch.node == context.id
+                && config.version.epoch.incarnation != context.incarnation
+            {
+                context.send(context.id, Message::FailOver(config));
+            }
         } else if context.get_elapsed(self.path_at) > self.get_path_timeout(context, route.relay)
             && route.confirmed_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT)
             && route.relay.is_some_and(|relay| relay != context.id)
+            && self.epoch.is_some_and(|epoch| epoch.node != context.id || !context.id.is_frontend())
         {
             self.relay = route.relay;
         } else {
@@ -315,7 +366,7 @@ impl Session {
         if self.is_deleted {
             return;
         }
-        self.update_path(context);
+        self.update_path(context, preferred);
         let view = RoleView { session: self.id, config: &self.config };
         let is_changed = self.connections.is_changed;
         if is_changed {
@@ -360,6 +411,9 @@ impl Session {
     fn send_report(&mut self, context: &mut Context, report: Arc<SessionReport>) {
         let Some(epoch) = self.epoch else { return };
         let address = self.build_address(epoch);
+        if self.status_at.is_some() && self.relay.is_none() && context.id.is_frontend() {
+            self.probe.record_report(context.now);
+        }
         // The direct copy finds out when the relay is no longer needed.
         for node in [Some(epoch.node), self.relay].into_iter().flatten() {
             let message =
@@ -374,7 +428,9 @@ impl Session {
         if self.is_deleted {
             return;
         }
-        let has_status = self.status_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT);
+        self.check_controller(context, preferred);
+        let has_status = !self.probe.has_failed()
+            && self.status_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT);
         // An overloaded host is most likely late itself.
         let may_wait = context.is_overloaded
             && self.epoch.is_some()

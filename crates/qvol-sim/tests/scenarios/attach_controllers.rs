@@ -1,0 +1,184 @@
+//! A standalone frontend with a host certificate runs its volumes' controllers.
+
+use qvol_core::{CommandAction, ReplicaCondition, VolumeState};
+
+use crate::{
+    cluster::*,
+    stalls::{DISK_FAULTS, MACHINE_FAULTS, check_stall},
+};
+
+const G: NodeIndex = 6;
+
+fn attach_with_controller(cluster: &mut Cluster, frontend: NodeIndex) -> ClientIndex {
+    cluster.set_preferred_controller(frontend, frontend);
+    let client = cluster.attach_writer(frontend);
+    cluster.wait_for_controller(frontend);
+    client
+}
+
+#[test]
+fn a_fault_of_any_host_costs_one_hedge_and_no_takeover() {
+    for fault in MACHINE_FAULTS.into_iter().chain(DISK_FAULTS) {
+        for node in [A, C] {
+            run_scenario_with(build_options(), |cluster| {
+                let client = attach_with_controller(cluster, F);
+                let epoch_count = cluster.count_epochs(VOLUME);
+                check_stall(cluster, client, fault, node, from_millis(100));
+                assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+            });
+        }
+    }
+}
+
+#[test]
+fn every_host_reads_calls_and_sees_the_status() {
+    run_scenario_with(WorldOptions { frontend_count: 2, ..build_options() }, |cluster| {
+        let client = attach_with_controller(cluster, F);
+        let value = cluster.write(client, X);
+        for node in [A, D, E, G] {
+            let start_time = cluster.get_time();
+            assert_eq!(cluster.read_via(node, X), value);
+            assert!(cluster.get_time() - start_time < from_millis(400), "reader on {node}");
+        }
+        for (node, block_count) in [(A, 17), (D, 18), (E, 19)] {
+            let size_bytes = block_count * 4096;
+            let call = cluster.build_command(VOLUME, CommandAction::Resize { size_bytes });
+            let token = cluster.start_call(node, call);
+            cluster.wait_for_call(token).unwrap();
+            cluster.run_for(from_millis(1));
+            assert_eq!(cluster.get_host_status(B).volumes[0].config.size_bytes, size_bytes);
+        }
+        // The volume becomes idle, and then the host that counts it fails.
+        cluster.run_for(from_millis(10_000));
+        for (state, counting_host) in [(VolumeState::Healthy, A), (VolumeState::Degraded, B)] {
+            let status = cluster.get_host_status(C).volumes.remove(0);
+            assert_eq!(status.state, state);
+            for host in [A, B, C] {
+                assert_eq!(status.is_counted_by(cluster.get_node_id(host)), host == counting_host);
+            }
+            cluster.cut_power(A);
+            cluster.run_for(from_millis(5000));
+        }
+        assert_eq!(cluster.get_controller(VOLUME), F);
+    });
+}
+
+#[test]
+fn a_dead_member_is_replaced() {
+    let mut options = build_options();
+    options.settings.replace_delay = from_millis(2000);
+    run_scenario_with(options, |cluster| {
+        let client = attach_with_controller(cluster, F);
+        let value = cluster.write(client, X);
+        cluster.cut_power(A);
+        let dead_node = cluster.get_node_id(A);
+        cluster.run_until(TIMEOUT * 2, |world| {
+            world.get_config(VOLUME).get_members().all(|member| member.node != dead_node)
+        });
+        assert_eq!(cluster.read(client, X), value);
+        assert_eq!(cluster.get_controller(VOLUME), F);
+    });
+}
+
+#[test]
+fn a_mass_outage_that_only_the_members_see_suspends_replacement() {
+    let mut options = WorldOptions { host_count: 10, ..build_options() };
+    options.settings.replace_delay = from_millis(8000);
+    let mut cluster = Cluster::new(options, 16 * 4096);
+    cluster.create_volumes(4096, &[vec![B, 3, 4], vec![B, 5, 6]]);
+    attach_with_controller(&mut cluster, 10);
+    [A, 3, 5].into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.run_for(from_millis(30_000));
+    assert_eq!(cluster.get_counters(B).replacements_started, 0);
+    assert!(cluster.list_configs(VOLUME).all(|config| config.learners.is_empty()));
+}
+
+#[test]
+fn the_members_get_the_controller_back() {
+    type Ending = fn(&mut Cluster, ClientIndex);
+    let endings: [(Ending, u64); 4] = [
+        (|cluster, _| _ = cluster.shut_down(F), 10),
+        (|cluster, _| cluster.crash(F), 1000),
+        (|cluster, _| cluster.set_paused(F, true), 3500),
+        (|cluster, client| cluster.remove_client(client), 3500),
+    ];
+    for (end, limit) in endings {
+        run_scenario_with(build_options(), |cluster| {
+            let client = attach_with_controller(cluster, F);
+            let value = cluster.write(client, X);
+            let deadline = cluster.get_time() + from_millis(limit);
+            end(cluster, client);
+            cluster.run_until(TIMEOUT, |world| world.get_controller(VOLUME) != F);
+            assert!(cluster.get_time() < deadline, "{:?} late", cluster.get_time() - deadline);
+            assert_eq!(cluster.read_via(D, X), value);
+        });
+    }
+}
+
+#[test]
+fn a_restarted_frontend_succeeds_itself_without_waiting_for_its_lease() {
+    run_scenario(|cluster| {
+        let client = attach_with_controller(cluster, F);
+        let value = cluster.write(client, X);
+        let (epoch, start_time) = (cluster.get_config(VOLUME).version.epoch, cluster.get_time());
+        cluster.restart(F);
+        assert_eq!(cluster.read_via(F, X), value);
+        assert!(cluster.get_time() - start_time < from_millis(200));
+        assert!(cluster.get_config(VOLUME).version.epoch > epoch);
+        assert_eq!(cluster.get_controller(VOLUME), F);
+    });
+}
+
+#[test]
+fn the_controller_follows_the_writer_between_frontends() {
+    run_scenario_with(WorldOptions { frontend_count: 2, ..build_options() }, |cluster| {
+        for frontend in [F, G, F] {
+            let client = attach_with_controller(cluster, frontend);
+            let value = cluster.write(client, X);
+            assert_eq!(cluster.read_via(F + G - frontend, X), value);
+            cluster.remove_client(client);
+        }
+    });
+}
+
+/// A and C hold a write that B lacks. The frontend and every host lose power, and C is rolled back with
+/// its markers. Returns whether C finds that out before it votes, if only `hosts` start before it.
+fn is_rollback_noticed(is_b_off: bool, is_forwarding: bool, hosts: &[NodeIndex]) -> bool {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    let client = attach_with_controller(&mut cluster, F);
+    let snapshot = cluster.take_snapshot(C).unwrap();
+    // Only the frontend sees the stamp of the write.
+    cluster.intercept(Action::Drop, &[C], &[A, B, D, E], |it| matches!(it, Message::Heartbeat(_)));
+    cluster.intercept(Action::Drop, ANY, &[B], match_request!(Append { .. }));
+    cluster.block_resync(&[B]);
+    if !is_forwarding {
+        cluster.intercept(Action::Drop, ANY, ANY, |it| matches!(it, Message::ForwardedStamps(_)));
+    }
+    if is_b_off {
+        cluster.cut_power(B);
+    }
+    cluster.write(client, X);
+    cluster.run_for(from_millis(1200));
+    cluster.list_nodes().for_each(|node| cluster.cut_power(node));
+    cluster.remove_all_rules();
+    cluster.restore_snapshot(snapshot);
+    hosts.iter().for_each(|node| cluster.start_node(*node));
+    cluster.run_for(from_millis(1000));
+    cluster.start_node(C);
+    cluster.run_for(from_millis(490));
+    cluster.get_host_status(C).replicas[0].condition != ReplicaCondition::Intact
+}
+
+#[test]
+fn any_host_that_ran_during_a_write_shows_its_rollback_without_the_frontend() {
+    for is_b_off in [false, true] {
+        for mask in 0..8 {
+            let groups = [&[A][..], &[B], &[D, E]].into_iter().enumerate();
+            let groups = groups.filter(|(index, _)| mask >> index & 1 == 1);
+            let hosts = Vec::from_iter(groups.flat_map(|(_, hosts)| hosts).copied());
+            let has_witness = hosts.iter().any(|host| *host != B || !is_b_off);
+            assert_eq!(is_rollback_noticed(is_b_off, true, &hosts), has_witness, "{hosts:?}");
+            assert!(!is_rollback_noticed(is_b_off, false, &hosts), "{hosts:?}");
+        }
+    }
+}

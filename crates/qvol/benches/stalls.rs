@@ -43,6 +43,9 @@ struct Args {
     /// Requests a second over the 8 volumes. Half are writes of 4 or 8 KiB
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
+    /// Node processes in each cluster
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(4..))]
+    nodes: u32,
     /// What the returning member has missed, in MiB
     #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u32).range(64..=960))]
     stale_mib: u32,
@@ -62,6 +65,9 @@ enum Row {
     ReplicaKilled,
     ControllerKilled,
     ControllerFrozen,
+    /// `qvol attach` has a host certificate, and so runs the controllers
+    NodeKilledHostCertificate,
+    NodeFrozenHostCertificate,
     OneWayFirewall,
     GuestNodeRestarted,
     MajorityReturns,
@@ -79,14 +85,28 @@ impl Row {
             Self::ReplicaSlowDisk => ("A replica's disk takes 200 ms for each I/O", 100),
             Self::ReplicaKilledStoreUp => ("A replica's process is killed, store up", 100),
             Self::ReplicaKilled => ("A replica's process is killed", 100),
-            Self::ControllerKilled => ("The controller's node dies (`qvol attach`)", 2000),
-            Self::ControllerFrozen => ("The controller's node freezes (`qvol attach`)", 2000),
+            Self::ControllerKilled => {
+                ("The controller's node dies (`qvol attach`, frontend certificate)", 250)
+            }
+            Self::ControllerFrozen => {
+                ("The controller's node freezes (`qvol attach`, frontend certificate)", 250)
+            }
+            Self::NodeKilledHostCertificate => {
+                ("A node dies (`qvol attach`, host certificate)", 100)
+            }
+            Self::NodeFrozenHostCertificate => {
+                ("A node freezes (`qvol attach`, host certificate)", 100)
+            }
             Self::OneWayFirewall => ("The controller's node cannot be dialed", 10_000),
             Self::GuestNodeRestarted => ("The guest's node restarts (QEMU's retry times)", 4000),
             Self::MajorityReturns => (stale.as_str(), 5000),
             Self::FirstAttach => ("Attach on a host that never saw the volume", 1000),
         };
         (event.to_owned(), target_ms)
+    }
+
+    fn has_host_certificate(self) -> bool {
+        matches!(self, Self::NodeKilledHostCertificate | Self::NodeFrozenHostCertificate)
     }
 }
 
@@ -107,10 +127,21 @@ impl<'a> Measurement<'a> {
             Row::MajorityReturns => &["resync_max_rate=1MiB", "resync_min_rate=1MiB"],
             _ => &[],
         };
+        // Idle volumes make each replica's host a peer of all others, so that it can become overloaded.
+        let names = Vec::from_iter((4..=args.nodes).map(|number| format!("node{number}")));
+        let idle_placements = Vec::from_iter(REPLICA_NODES.iter().flat_map(|node| {
+            let pairs = names.chunks(2).filter(|_| names.len() > 1);
+            pairs.map(|pair| match pair {
+                [first, second] => [*node, first, second],
+                _ => [*node, &pair[0], &names[0]],
+            })
+        }));
+        let mut placements = vec![&REPLICA_NODES[..]; VOLUME_COUNT];
+        placements.extend(idle_placements.iter().map(|nodes| &nodes[..]));
         let scenario = Scenario::start(ScenarioOptions {
-            node_count: 4,
+            node_count: args.nodes as usize,
             settings: &[&["wal_size=64MiB"], settings].concat(),
-            placements: &[&REPLICA_NODES[..]; VOLUME_COUNT],
+            placements: &placements,
             recorder: RecorderOptions { block_count: 2048, ..RecorderOptions::default() },
             should_kill_store: row != Row::ReplicaKilledStoreUp,
         });
@@ -133,7 +164,10 @@ impl<'a> Measurement<'a> {
     fn run(self) -> Vec<Duration> {
         let scenario = &self.scenario;
         let has_attach = matches!(self.row, Row::ControllerKilled | Row::ControllerFrozen);
-        let attach = has_attach.then(|| scenario.start_attach("attach", &[]));
+        let attach = match self.row.has_host_certificate() {
+            true => Some(scenario.start_host_attach("attach", "node1")),
+            false => has_attach.then(|| scenario.start_attach("attach", &[])),
+        };
         let uris = match &attach {
             Some(attach) => scenario.list_attach_uris(attach),
             None => scenario.list_node_uris("node1"),
@@ -147,7 +181,11 @@ impl<'a> Measurement<'a> {
         let volume_count = VOLUME_COUNT - usize::from(self.row == Row::FirstAttach);
         let load = scenario
             .start_load(&Endpoint::list_writers(&uris[..volume_count]), self.build_load_options());
-        scenario.wait_for_controllers("node1");
+        scenario.wait_for_volumes("the controllers have settled", |volume| {
+            let expected =
+                if self.row.has_host_certificate() { &volume["writer"] } else { &"node1".into() };
+            volume["writer"].is_null() || volume["controller"] == *expected
+        });
         if self.row == Row::MajorityReturns {
             scenario.control_nodes("kill", &["node2"]);
         }
@@ -192,11 +230,18 @@ impl<'a> Measurement<'a> {
                 let volume = scenario.show_volume(VOLUME);
                 let controller = volume["controller"].as_str().unwrap();
                 let action = if self.row == Row::ControllerKilled { "kill" } else { "pause" };
-                scenario.control_nodes(action, &[controller]);
-                let stall = assert_serving(load).longest_stall;
-                scenario.control_nodes("start", &[controller]);
-                return stall.max(self.measure_recovery(load));
+                if index % 2 == 1 {
+                    // A short pause makes a host with many peers overloaded.
+                    scenario.control_nodes("pause", &[controller]);
+                    thread::sleep(Duration::from_millis(100));
+                    scenario.control_nodes("start", &[controller]);
+                    thread::sleep(Duration::from_millis(500));
+                }
+                let volume = scenario.show_volume(VOLUME);
+                interrupt(volume["controller"].as_str().unwrap(), action);
             }
+            Row::NodeKilledHostCertificate => interrupt(REPLICA_NODES[index % 3], "kill"),
+            Row::NodeFrozenHostCertificate => interrupt(REPLICA_NODES[index % 3], "pause"),
             Row::OneWayFirewall => return self.measure_one_way_firewall(load),
             Row::GuestNodeRestarted => {
                 scenario.control_nodes("kill", &["node1"]);
@@ -327,7 +372,10 @@ fn main() -> ExitCode {
     });
     let mut results = results.into_inner().unwrap();
     results.sort();
-    println!("{VOLUME_COUNT} volumes, {} requests a second, store down unless noted\n", args.rate);
+    let Args { nodes, rate, .. } = args;
+    println!(
+        "{nodes} nodes, {VOLUME_COUNT} volumes, {rate} requests a second, store down unless noted\n"
+    );
     println!("| Event | Target | Worst | Median | Faults | Result |\n|---|---|---|---|---|---|");
     results.iter().for_each(|(_, (line, _))| println!("{line}"));
     ExitCode::from(u8::from(results.iter().any(|(_, (_, is_verified))| !is_verified)))

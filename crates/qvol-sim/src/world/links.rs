@@ -203,8 +203,11 @@ impl World {
             return self.refuse_connection(from, to, channel);
         };
         if !is_up || self.get_link(from, to, channel).is_some_and(|link| !link.is_up) {
-            // A standalone frontend accepts no connection.
-            if !self.is_host(to) {
+            // A standalone frontend accepts no connection. It dials back for a message on its control link.
+            let has_control_link = [(from, to), (to, from)].into_iter().all(|(node, peer)| {
+                self.get_link(node, peer, Channel::Control).is_some_and(|link| link.is_up)
+            });
+            if !self.is_host(to) && !has_control_link {
                 return self.trace(format_args!("n{from} -x n{to} {message:?}"));
             }
             for (node, peer) in [(from, to), (to, from)] {

@@ -1,6 +1,6 @@
 //! A standalone frontend with a host certificate runs its volumes' controllers.
 
-use qvol_core::{CommandAction, ReplicaCondition, VolumeState};
+use qvol_core::{ReplicaCondition, VolumeState};
 
 use crate::{
     cluster::*,
@@ -42,9 +42,7 @@ fn every_host_reads_calls_and_sees_the_status() {
         }
         for (node, block_count) in [(A, 17), (D, 18), (E, 19)] {
             let size_bytes = block_count * 4096;
-            let call = cluster.build_command(VOLUME, CommandAction::Resize { size_bytes });
-            let token = cluster.start_call(node, call);
-            cluster.wait_for_call(token).unwrap();
+            cluster.call_volume(node, VOLUME, VolumeCall::Resize { size_bytes }).unwrap();
             cluster.run_for(from_millis(1));
             assert_eq!(cluster.get_host_status(B).volumes[0].config.size_bytes, size_bytes);
         }

@@ -263,6 +263,12 @@ impl TestCluster {
         Attach { socket, process }
     }
 
+    /// Starts a `qvol attach` with the certificate of `node`, so that it runs controllers.
+    pub fn start_host_attach(&self, name: &str, node: &str) -> Attach {
+        let credentials = self.get_directory().join(format!("nodes/{node}/credentials"));
+        self.start_attach(name, &["--credentials", credentials.to_str().unwrap()])
+    }
+
     fn print_log_tails(&self) {
         let entries = fs::read_dir(self.get_directory().join("logs")).into_iter().flatten();
         let mut paths: Vec<_> = entries.flatten().map(|entry| entry.path()).collect();

@@ -5,6 +5,7 @@
 //! without errors, and that those without one acknowledge nothing. Stall targets are measured by
 //! `benches/stalls.rs`.
 
+mod attach_controllers;
 #[path = "../common/mod.rs"]
 mod common;
 mod disks;

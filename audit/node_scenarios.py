@@ -1,6 +1,7 @@
 """Nodes that are killed, stopped, paused or cut off, and keep their disks."""
 
 import time
+from pathlib import Path
 
 from cluster import FRONTENDS, NODES
 from nemesis import Nemesis
@@ -21,6 +22,37 @@ def resume_replaced_controller(nemesis: Nemesis, volume: str) -> None:
     nemesis.wait_for_health()
     nemesis.read_volumes()
     time.sleep(max(0, resume_time - time.monotonic()))
+
+
+def run_controller_in_attach(nemesis: Nemesis, volume: str) -> None:
+    """A `qvol attach` with a host certificate controls the volume, while members and itself fail."""
+    cluster, name = nemesis.cluster, "host-attach"
+    old_frontend = nemesis.frontends[nemesis.writers[volume]]
+    credentials = cluster.directory / "nodes" / nemesis.choose_node() / "credentials"
+    socket = cluster.get_socket(name)
+    cluster.start_frontend(
+        name, ["attach", "--socket", socket, "--credentials", str(credentials)]
+    )
+    nemesis.replace_writer(volume, name)
+    for failed in (nemesis.list_members(volume)[0], name):
+        nemesis.wait_until(
+            lambda: cluster.get_volume(volume)["controller"] not in [None, *NODES],
+            "the controller to move into `qvol attach`",
+        )
+        nemesis.inject_fault([failed], "pause" if failed == name else None)
+        nemesis.hold_faults(4)
+        nemesis.restore_cluster()
+    nemesis.replace_writer(volume, old_frontend)
+    process = cluster.frontend_processes.pop(name)
+    process.terminate()
+    process.wait()
+    Path(socket).unlink(missing_ok=True)
+    nemesis.wait_until(
+        lambda: all(
+            cluster.get_volume(other)["controller"] in NODES for other in cluster.volumes
+        ),
+        "the controller to return to a node",
+    )
 
 
 def restart_two_members(nemesis: Nemesis, volume: str) -> None:

@@ -16,6 +16,7 @@ Scenario = Callable[[Nemesis, str], None]
 PROCESS_SCENARIOS: list[Scenario] = [
     node_scenarios.fail_controller,
     node_scenarios.resume_replaced_controller,
+    node_scenarios.run_controller_in_attach,
     node_scenarios.restart_two_members,
     node_scenarios.lose_majority,
     node_scenarios.kill_all_nodes,

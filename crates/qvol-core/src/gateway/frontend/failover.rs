@@ -13,6 +13,8 @@ use crate::{
     timing::{LEASE_INTERVAL, MIN_PROBE_TIMEOUT, PROBE_DELAY},
 };
 
+/// On a slow link, the probe can wait behind both copies of two hedged reads.
+const SILENCE_FACTOR: u32 = 4;
 /// Each false alarm beyond this many doubles the timeout of all probes.
 const FREE_FALSE_ALARM_COUNT: u32 = 2;
 /// One false alarm is forgotten in each such interval, which bounds the rate of needless takeovers.
@@ -64,6 +66,8 @@ pub(super) enum ProbeAction {
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Probe {
     heard_at: Duration,
+    /// The longest recent silence while a request waited.
+    max_silence: Duration,
     /// The first report that has had no status yet.
     report_sent_at: Option<Duration>,
     /// When to ask the next successor, while a probe is unanswered.
@@ -76,7 +80,14 @@ impl Probe {
         self.report_sent_at.get_or_insert(now);
     }
 
-    pub fn record_message(&mut self, now: Duration) {
+    /// `submitted_at` is that of the oldest request that waits for the controller.
+    fn find_silence(&self, now: Duration, submitted_at: Option<Duration>) -> Option<Duration> {
+        submitted_at.map(|at| now.saturating_sub(at.max(self.heard_at)))
+    }
+
+    pub fn record_message(&mut self, now: Duration, submitted_at: Option<Duration>) {
+        let silence = self.find_silence(now, submitted_at).unwrap_or_default();
+        self.max_silence = silence.max(self.max_silence * 7 / 8);
         (self.heard_at, self.deadline, self.failover_count) = (now, None, 0);
     }
 
@@ -99,7 +110,7 @@ impl Probe {
         self.failover_count > 0
     }
 
-    /// `submitted_at` is that of the oldest request that waits for the controller on `node`.
+    /// `node` runs the controller.
     pub fn advance(
         &mut self,
         context: &mut Context,
@@ -108,8 +119,9 @@ impl Probe {
     ) -> Option<ProbeAction> {
         let (now, failure_timeout) = (context.now, context.settings.failure_timeout);
         let estimate = context.latencies.get(node, Exchange::Confirm).get_timeout();
-        let timeout = estimate.max(context.suspicions.get_min_timeout(now));
-        let silence = submitted_at.map(|at| context.get_elapsed(at.max(self.heard_at)));
+        let timeout =
+            estimate.max(self.max_silence * SILENCE_FACTOR).max(context.suspicions.get_min_timeout(now));
+        let silence = self.find_silence(now, submitted_at);
         // From `failure_timeout` on, the members decide.
         if timeout >= failure_timeout
             || !silence.is_some_and(|silence| (PROBE_DELAY..failure_timeout).contains(&silence))

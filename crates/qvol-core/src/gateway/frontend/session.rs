@@ -170,7 +170,9 @@ impl Session {
         if address.session != self.id || Some(address.epoch) != self.epoch {
             return;
         }
-        self.probe.record_message(context.now);
+        if context.id.is_frontend() && address.epoch.node != context.id {
+            self.probe.record_message(context.now, self.queue.get_oldest_submission());
+        }
         match message {
             ControllerMessage::Reply { number, result } => {
                 self.queue.handle_reply(context, number, result)

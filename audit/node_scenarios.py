@@ -49,7 +49,8 @@ def run_controller_in_attach(nemesis: Nemesis, volume: str) -> None:
     Path(socket).unlink(missing_ok=True)
     nemesis.wait_until(
         lambda: all(
-            cluster.get_volume(other)["controller"] in NODES for other in cluster.volumes
+            cluster.get_volume(other)["controller"] in NODES
+            for other in cluster.volumes
         ),
         "the controller to return to a node",
     )

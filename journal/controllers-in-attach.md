@@ -31,7 +31,15 @@ A late request says little, because it waits for disks. A report is answered fro
 
 Takeovers in the simulator, in the first minute and in the next four, one seed:
 
-@TABLE@
+| Condition | No preferred node | A preferred node | Host certificate |
+|---|---|---|---|
+| 1 to 10% of the messages lost | 0, 0 | 0, 0 | 0, 0 |
+| 1 to 50% delayed by up to 600 ms | At most 1, 0 | 0, 0 | 0, 0 |
+| Each poll of each host takes 5 to 100 ms | 0, 0 | 0, 0 | 0, 0 |
+| It takes 200 ms | 1, 0 | 2, 0 | 0, 0 |
+| Each disk takes 20 to 300 ms | 0, 0 | | |
+
+Before the recent silences counted, 10% loss caused 2 and 4 takeovers, and 4 and 7 with a preferred node: the limit on false alarms held. The price of both rules is a slower failover under loss.
 
 ## Leases under overload
 

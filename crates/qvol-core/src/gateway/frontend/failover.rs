@@ -119,8 +119,9 @@ impl Probe {
     ) -> Option<ProbeAction> {
         let (now, failure_timeout) = (context.now, context.settings.failure_timeout);
         let estimate = context.latencies.get(node, Exchange::Confirm).get_timeout();
-        let timeout =
-            estimate.max(self.max_silence * SILENCE_FACTOR).max(context.suspicions.get_min_timeout(now));
+        let timeout = estimate
+            .max(self.max_silence * SILENCE_FACTOR)
+            .max(context.suspicions.get_min_timeout(now));
         let silence = self.find_silence(now, submitted_at);
         // From `failure_timeout` on, the members decide.
         if timeout >= failure_timeout

@@ -125,3 +125,23 @@ targets are missed on links this slow. Resync bytes were 1.000 to 1.019 times th
 15 volumes refused as unknown. The new one passed all three, with a longest time to writable of 9.8, 9.3 and 8.0 s,
 against 7.3 to 8.1 s for `89d14bc` on another VM. In the first two, the VM waited 33 and 39 CPU seconds for its host,
 and in the third 5. The promise has little margin at 5% of a core for each node.
+
+## All nodes at one instant
+
+2644b47 failed the storm with 27.2 s, where 0.2.0 passed with 5.6 s, which looked like a regression. But 0.2.0's nodes had started over 22 s and the new ones
+within 3.2 s, and each volume counts from its own nodes' start. `--at-once` removes that difference. Three alternating runs on an idle VM, stopped after the
+first verification; the second pair ran under `perf`, and in its second run the VM waited 200 s for its host:
+
+| | 0.2.0 | 2b38541 |
+|---|---|---|
+| Time to writable: maximum | 27.8, 22.9, 23.9 s | 21.6, 41.7, 23.2 s |
+| Median | 20.0, 16.8, 18.6 s | 12.8, 19.1, 12.7 s |
+| Healthy after | 36.2, 28.8, 30.8 s | 27.6, 45.6, 26.2 s |
+| CPU of the median node | 1.71, 1.33, 1.45 s | 1.26, 2.13, 1.24 s |
+
+So both fail, and 0.2.0's [passes](bug-fleet-collapses-when-short-of-cpu.md#three-whole-runs) came from its slow start. A limit of 10 s leaves a node 0.53 s of CPU.
+
+- The gateway's thread has 77% of the samples in the first 15 s. Eight CBOR and UTF-8 functions have 11%, and the allocator 9%. The broadcasts of searches
+  are among the few named callers; an id is encoded as an array of integers, one call for each byte.
+- 9,000 volumes had 12,500 failovers and 10,000 handovers. Half of the failovers were done after 8 s, and the last after 22 s.
+- In one run, 2,300 dials ended with no handshake within 5 s, and were repeated.

@@ -17,6 +17,7 @@ pub mod flow;
 mod gateway;
 mod ids;
 mod incident;
+mod layers;
 mod memory_storage;
 mod metrics;
 #[cfg(test)]
@@ -56,6 +57,7 @@ pub use ids::{
     MAX_COUNTER, MachineId, NodeId, ReplicaId, SessionId, VolumeId,
 };
 pub use incident::{Incident, IncidentKind};
+pub use layers::{LIVE_CUT, Layers, MAX_CUT_COUNT};
 pub use memory_storage::MemoryStorage;
 pub use metrics::{
     LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics, RequestMetrics, UsageTotals, VolumeUsage,
@@ -103,8 +105,8 @@ pub use status::{
     ResyncStatus, ShardState, TombstoneCounts, VolumeState, VolumeStatus,
 };
 pub use storage::{
-    DiskSpace, IMPORT_CHUNK_BYTES, ImportProgress, Priority, Progress, Query, QueryResult,
-    REQUEST_COST, RecordKey, Storage, StorageError, StorageEvent, WalPosition,
+    Difference, DiskSpace, IMPORT_CHUNK_BYTES, ImportProgress, Priority, Progress, Query,
+    QueryResult, REQUEST_COST, RecordKey, Storage, StorageError, StorageEvent, WalPosition,
 };
 
 use block::{MAX_VOLUME_BLOCKS, get_covering_blocks, is_overlapping, is_valid_range};

@@ -11,21 +11,30 @@ use bytes::Bytes;
 use rangemap::{RangeMap, RangeSet};
 
 use crate::{
-    BLOCK_BYTES, BlockContent, BlockRun, DiskSpace, Entry, Epoch, Extent, LogIndex, Progress,
-    Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
+    BLOCK_BYTES, BlockContent, BlockRun, Difference, DiskSpace, Entry, Epoch, Extent, LIVE_CUT,
+    Layers, LogIndex, Progress, Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError,
+    StorageEvent, WalPosition,
 };
 
 /// A block's version and content. Data is a single block, so only the other kinds span a range.
 type BlockValue = (LogIndex, BlockContent);
 
+/// At most one version of each block.
+#[derive(Clone, Debug, Default, Hash)]
+struct BlockMap {
+    blocks: RangeMap<u64, BlockValue>,
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 struct MemoryReplica {
     progress: Progress,
     tail: BTreeMap<LogIndex, Entry>,
-    blocks: RangeMap<u64, BlockValue>,
+    layers: Layers,
+    /// By the index of their layer.
+    maps: BTreeMap<usize, BlockMap>,
 }
 
-impl MemoryReplica {
+impl BlockMap {
     /// Returns runs that cover `blocks`, lazily. A run of data is a single block.
     fn get_runs(&self, blocks: Range<u64>) -> impl Iterator<Item = BlockRun> + '_ {
         let mut first_block = blocks.start;
@@ -68,6 +77,61 @@ impl MemoryReplica {
             }
         }
     }
+}
+
+impl MemoryReplica {
+    fn store_run(&mut self, run: &BlockRun) {
+        if let Some(layer) = self.layers.find_layer(run.version) {
+            self.maps.entry(layer).or_default().store_run(run);
+        }
+    }
+
+    fn set_layers(&mut self, layers: Layers) {
+        self.layers = layers;
+        for map in std::mem::take(&mut self.maps).into_values() {
+            map.get_runs(0..u64::MAX)
+                .filter(|run| run.version > 0)
+                .for_each(|run| self.store_run(&run));
+        }
+    }
+
+    /// Divides `blocks` into segments in which no layer changes its value, lazily. Returns each with
+    /// its written versions, in ascending order.
+    fn list_segments(
+        &self,
+        mut blocks: Range<u64>,
+    ) -> impl Iterator<Item = (Range<u64>, Vec<BlockRun>)> {
+        std::iter::from_fn(move || {
+            if blocks.is_empty() {
+                return None;
+            }
+            let first_runs =
+                self.maps.values().filter_map(|map| map.get_runs(blocks.clone()).next());
+            let mut runs = Vec::from_iter(first_runs);
+            let end = runs.iter().map(|run| run.get_blocks().end).fold(blocks.end, u64::min);
+            let segment = std::mem::replace(&mut blocks.start, end)..end;
+            runs.retain(|run| run.version > 0);
+            runs.iter_mut().for_each(|run| run.block_count = end - segment.start);
+            Some((segment, runs))
+        })
+    }
+
+    /// Returns runs that cover `blocks`, with the versions that are visible at `cut`.
+    fn list_visible_runs(
+        &self,
+        blocks: Range<u64>,
+        cut: LogIndex,
+    ) -> impl Iterator<Item = BlockRun> {
+        self.list_segments(blocks).map(move |(segment, runs)| {
+            let visible = runs.into_iter().rfind(|run| self.layers.is_visible(run.version, cut));
+            visible.unwrap_or(BlockRun {
+                first_block: segment.start,
+                block_count: segment.end - segment.start,
+                version: 0,
+                content: BlockContent::Zero,
+            })
+        })
+    }
 
     fn find_changes(
         &self,
@@ -78,17 +142,49 @@ impl MemoryReplica {
     ) -> QueryResult {
         let mut runs = Vec::new();
         let mut total_bytes = 0;
-        for run in self.get_runs(blocks.clone()) {
+        for (segment, segment_runs) in self.list_segments(blocks.clone()) {
             if total_bytes >= max_bytes as usize && !runs.is_empty() {
-                return QueryResult::Changes { runs, next_block: run.first_block };
+                return QueryResult::Changes { runs, next_block: segment.start };
             }
-            let is_omitted = omits_data && run.get_payload_bytes() > 0;
-            if run.version != 0 && !excluded_versions.contains(&run.version) && !is_omitted {
-                total_bytes += run.get_payload_bytes();
-                runs.push(run);
+            for run in segment_runs {
+                let is_omitted = omits_data && run.get_payload_bytes() > 0;
+                if !excluded_versions.contains(&run.version) && !is_omitted {
+                    total_bytes += run.get_payload_bytes();
+                    runs.push(run);
+                }
             }
         }
         QueryResult::Changes { runs, next_block: blocks.end }
+    }
+
+    fn evaluate_query(&self, query: &Query) -> QueryResult {
+        let blocks = query.get_blocks();
+        let runs = self.list_visible_runs(blocks.clone(), query.get_cut());
+        let to_extent = |run: BlockRun, min_version| Extent {
+            length: run.block_count * BLOCK_BYTES,
+            is_zero: run.content == BlockContent::Zero || run.version < min_version,
+        };
+        match query {
+            Query::Blocks(_) | Query::BlocksAt { .. } => QueryResult::Blocks(runs.collect()),
+            Query::Extents(_) | Query::ExtentsAt { .. } => {
+                QueryResult::Extents(runs.map(|run| to_extent(run, 0)).collect())
+            }
+            Query::LiveLayerExtents(_) => {
+                let min_version = *self.layers.get_layer_versions(LIVE_CUT).start();
+                QueryResult::Extents(runs.map(|run| to_extent(run, min_version)).collect())
+            }
+            Query::Changes { excluded_versions, max_bytes, omits_data, .. } => {
+                self.find_changes(blocks, excluded_versions, *max_bytes, *omits_data)
+            }
+            Query::Differences { base_cut, .. } => {
+                let mut differences = Vec::new();
+                for run in runs.filter(|run| run.version > *base_cut) {
+                    let is_zero = run.content == BlockContent::Zero;
+                    Difference { blocks: run.get_blocks(), is_zero }.append_to(&mut differences);
+                }
+                QueryResult::Differences { differences, next_block: blocks.end }
+            }
+        }
     }
 }
 
@@ -119,14 +215,20 @@ impl MemoryStorage {
         self.events.push_back(StorageEvent::ReplicaDamaged { replica, reason: "test".to_owned() });
     }
 
-    /// Makes a written block fail its checksum. Returns false if the block holds no data.
-    pub fn corrupt_block(&mut self, replica: ReplicaId, block: u64) -> bool {
+    /// Makes the version of `block` that is visible at `cut` fail its checksum. Returns false if that holds no data.
+    pub fn corrupt_block_at(&mut self, replica: ReplicaId, block: u64, cut: LogIndex) -> bool {
         let Some(state) = self.replicas.get_mut(&replica) else { return false };
-        let Some(&(version, BlockContent::Data(_))) = state.blocks.get(&block) else {
-            return false;
-        };
-        state.blocks.insert(block..block + 1, (version, BlockContent::Corrupt));
+        let run =
+            state.list_visible_runs(block..block + 1, cut).find(|run| run.get_data().is_some());
+        let Some(BlockRun { version, .. }) = run else { return false };
+        let map = state.maps.entry(state.layers.locate_version(version)).or_default();
+        map.blocks.insert(block..block + 1, (version, BlockContent::Corrupt));
         true
+    }
+
+    /// As [`Self::corrupt_block_at`], for the volume itself.
+    pub fn corrupt_block(&mut self, replica: ReplicaId, block: u64) -> bool {
+        self.corrupt_block_at(replica, block, LIVE_CUT)
     }
 }
 
@@ -204,6 +306,31 @@ impl Storage for MemoryStorage {
         }
     }
 
+    fn set_layers(&mut self, replica: ReplicaId, layers: Layers) {
+        if self.get_layers(replica) != Some(&layers)
+            && let Ok(state) = self.mutate_replica(replica)
+        {
+            state.set_layers(layers);
+        }
+    }
+
+    fn get_layers(&self, replica: ReplicaId) -> Option<&Layers> {
+        self.replicas.get(&replica).map(|state| &state.layers)
+    }
+
+    fn get_purged_versions(&self, replica: ReplicaId) -> RangeSet<LogIndex> {
+        self.get_layers(replica).map(Layers::get_released_versions).cloned().unwrap_or_default()
+    }
+
+    fn get_layer_bytes(&self, replica: ReplicaId) -> Vec<u64> {
+        let Some(state) = self.replicas.get(&replica) else { return Vec::new() };
+        let count_bytes = |layer| {
+            let runs = state.maps.get(&layer).into_iter().flat_map(|map| map.get_runs(0..u64::MAX));
+            runs.map(|run| run.get_payload_bytes() as u64).sum()
+        };
+        (0..state.layers.get_layer_count()).map(count_bytes).collect()
+    }
+
     fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {
         self.replicas.get(&replica).map(|state| &state.progress)
     }
@@ -219,7 +346,8 @@ impl Storage for MemoryStorage {
     }
 
     fn get_allocated_bytes(&self, replica: ReplicaId) -> u64 {
-        self.replicas.get(&replica).map_or(0, |state| state.blocks.len() as u64 * BLOCK_BYTES)
+        let maps = self.replicas.get(&replica).into_iter().flat_map(|state| state.maps.values());
+        maps.map(|map| map.blocks.len() as u64 * BLOCK_BYTES).sum()
     }
 
     fn get_space(&self) -> DiskSpace {
@@ -228,18 +356,9 @@ impl Storage for MemoryStorage {
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
         let state = self.replicas.get(&replica).ok_or(StorageError::Unavailable);
-        let result = state.map(|state| match query {
-            Query::Blocks(blocks) => QueryResult::Blocks(state.get_runs(blocks).collect()),
-            Query::Extents(blocks) => {
-                let to_extent = |run: BlockRun| Extent {
-                    length: run.block_count * BLOCK_BYTES,
-                    is_zero: run.content == BlockContent::Zero,
-                };
-                QueryResult::Extents(state.get_runs(blocks).map(to_extent).collect())
-            }
-            Query::Changes { blocks, excluded_versions, max_bytes, omits_data } => {
-                state.find_changes(blocks, &excluded_versions, max_bytes, omits_data)
-            }
+        let result = state.and_then(|state| match query.has_valid_cuts(&state.layers) {
+            true => Ok(state.evaluate_query(&query)),
+            false => Err(StorageError::Busy),
         });
         self.events.push_back(StorageEvent::QueryCompleted { token, result });
     }

@@ -18,8 +18,8 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BLOCK_BYTES, BlockData, BlockRun, Entry, Epoch, Extent, LogIndex, NodeId, Operation, ReplicaId,
-    VolumeId,
+    BLOCK_BYTES, BlockData, BlockRun, Entry, Epoch, Extent, LIVE_CUT, Layers, LogIndex, NodeId,
+    Operation, ReplicaId, VolumeId,
 };
 
 /// Grows with the mutations of one disk, and never goes back across restarts: right after opening,
@@ -76,7 +76,9 @@ impl Progress {
 
 /// A read of applied blocks. Tail entries are invisible to it.
 ///
-/// Each block's result is a value that it had at some instant between the start and the completion.
+/// Each block's result is a value that it had at some instant between the start and the completion,
+/// under the [`Layers`] of that instant. If those lack a cut that the query names, the result is
+/// [`StorageError::Busy`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Query {
     /// Returns [`QueryResult::Blocks`] that cover the range exactly, in order, with checksums
@@ -89,15 +91,72 @@ pub enum Query {
     /// whose version is neither 0 nor in `excluded_versions`, discarded and corrupt blocks included.
     /// The prefix ends at about `max_bytes` of data, or after a bounded amount of other work.
     /// With `omits_data`, the blocks that hold data are left out.
+    ///
+    /// The result has the prefix's blocks in every layer, dead versions included and released ones
+    /// not. So runs of different layers may overlap. They are ordered by first block and then by
+    /// version, and the data may exceed `max_bytes` by one block for each layer.
     Changes {
         blocks: Range<u64>,
         excluded_versions: RangeSet<LogIndex>,
         max_bytes: u32,
         omits_data: bool,
     },
+    /// As [`Self::Blocks`], with the versions that are visible at `cut`.
+    BlocksAt { blocks: Range<u64>, cut: LogIndex },
+    /// As [`Self::Extents`], with the versions that are visible at `cut`.
+    ExtentsAt { blocks: Range<u64>, cut: LogIndex },
+    /// As [`Self::Extents`], but only data of the live layer is not zero. A write to any other block
+    /// needs space.
+    LiveLayerExtents(Range<u64>),
+    /// Returns [`QueryResult::Differences`]: in order, the blocks of a non-empty prefix of `blocks`
+    /// whose visible version at `cut` is above `base_cut`, and so differs from the one at `base_cut`.
+    /// It reads no data.
+    Differences { blocks: Range<u64>, base_cut: LogIndex, cut: LogIndex },
 }
 
 impl Query {
+    /// Returns the read of `blocks` at `cut`, which may be [`LIVE_CUT`].
+    pub fn new_blocks(blocks: Range<u64>, cut: LogIndex) -> Self {
+        if cut == LIVE_CUT { Self::Blocks(blocks) } else { Self::BlocksAt { blocks, cut } }
+    }
+
+    /// Returns the query for the extents of `blocks` at `cut`, which may be [`LIVE_CUT`].
+    pub fn new_extents(blocks: Range<u64>, cut: LogIndex) -> Self {
+        if cut == LIVE_CUT { Self::Extents(blocks) } else { Self::ExtentsAt { blocks, cut } }
+    }
+
+    pub fn get_blocks(&self) -> Range<u64> {
+        let (Self::Blocks(blocks)
+        | Self::Extents(blocks)
+        | Self::Changes { blocks, .. }
+        | Self::BlocksAt { blocks, .. }
+        | Self::ExtentsAt { blocks, .. }
+        | Self::LiveLayerExtents(blocks)
+        | Self::Differences { blocks, .. }) = self;
+        blocks.clone()
+    }
+
+    /// Returns [`LIVE_CUT`] if it names none.
+    pub fn get_cut(&self) -> LogIndex {
+        match self {
+            Self::BlocksAt { cut, .. }
+            | Self::ExtentsAt { cut, .. }
+            | Self::Differences { cut, .. } => *cut,
+            _ => LIVE_CUT,
+        }
+    }
+
+    /// Whether its result is [`QueryResult::Blocks`].
+    pub fn is_block_read(&self) -> bool {
+        matches!(self, Self::Blocks(_) | Self::BlocksAt { .. })
+    }
+
+    /// Whether `layers` have each cut that it names.
+    pub fn has_valid_cuts(&self, layers: &Layers) -> bool {
+        layers.has_cut(self.get_cut())
+            && !matches!(self, Self::Differences { base_cut, .. } if !layers.has_cut(*base_cut))
+    }
+
     /// Whether this may be the first query of a scrub. The replica's cached metadata is then dropped,
     /// so that the scrub verifies what the disk holds.
     pub fn is_start_of_full_scan(&self) -> bool {
@@ -111,6 +170,27 @@ pub enum QueryResult {
     Blocks(Vec<BlockRun>),
     Extents(Vec<Extent>),
     Changes { runs: Vec<BlockRun>, next_block: u64 },
+    Differences { differences: Vec<Difference>, next_block: u64 },
+}
+
+/// Consecutive blocks that changed between two cuts.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Difference {
+    pub blocks: Range<u64>,
+    /// They are discarded at the later cut.
+    pub is_zero: bool,
+}
+
+impl Difference {
+    /// Appends it to `differences`, which precede it, and joins it to the last if it can.
+    pub fn append_to(self, differences: &mut Vec<Self>) {
+        match differences.last_mut() {
+            Some(last) if last.blocks.end == self.blocks.start && last.is_zero == self.is_zero => {
+                last.blocks.end = self.blocks.end;
+            }
+            _ => differences.push(self),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -235,11 +315,11 @@ pub trait Storage {
     fn estimate_query_cost(&self, _replica: ReplicaId, query: &Query) -> u64 {
         REQUEST_COST
             + match query {
-                Query::Blocks(blocks) => {
+                Query::Blocks(blocks) | Query::BlocksAt { blocks, .. } => {
                     blocks.end.saturating_sub(blocks.start).saturating_mul(BLOCK_BYTES).min(1 << 30)
                 }
-                Query::Extents(_) => 0,
                 Query::Changes { max_bytes, .. } => u64::from(*max_bytes),
+                _ => 0,
             }
     }
     /// Returns how many bytes of entries and repairs of `priority` the deferred work has room for.
@@ -272,10 +352,11 @@ pub trait Storage {
     fn drop_entry(&mut self, replica: ReplicaId, index: LogIndex);
     /// Raises the commit index to at least `commit_index`, then moves every tail entry at or below
     /// the commit index into the blocks and into [`Progress::applied`]. An entry never overwrites a
-    /// block of a higher version. Called for most messages, so it is cheap when nothing changes.
+    /// block of a higher version or of another layer, and a released one changes no block. Called for most messages, so it is cheap when nothing changes.
     fn commit_entries(&mut self, replica: ReplicaId, commit_index: LogIndex);
     /// Stores each block of `runs` over a lower version, and, unless it is corrupt, over an equal one.
-    /// A full disk refuses `runs` if they put data in a hole.
+    /// That applies within the layer of each run, so runs of different layers may overlap. Released
+    /// ones are ignored. A full disk refuses `runs` if they put data where their layer has none.
     fn repair_blocks(
         &mut self,
         replica: ReplicaId,
@@ -283,6 +364,19 @@ pub trait Storage {
     ) -> Result<(), StorageError>;
     /// Adds the indexes `1..=index` to [`Progress::applied`]. `index` is at most the commit index.
     fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex);
+
+    /// Replaces the replica's layers, which are flat at first. It is no mutation if they are equal.
+    /// Merged and released versions vanish at once, and their space is freed later, even on a full disk.
+    ///
+    /// There are at most [`crate::MAX_CUT_COUNT`] cuts, and a new one is at or above every applied
+    /// version. New dead versions start right above a cut, or at 1. A released version stays dead until
+    /// [`Self::get_purged_versions`] has included it, and is never stored again afterwards.
+    fn set_layers(&mut self, replica: ReplicaId, layers: Layers);
+    fn get_layers(&self, replica: ReplicaId) -> Option<&Layers>;
+    /// Returns released versions that no crash brings back. It gains each of them without further calls.
+    fn get_purged_versions(&self, replica: ReplicaId) -> RangeSet<LogIndex>;
+    /// Returns an estimate of the data in each layer, by its index. It may lag by some seconds.
+    fn get_layer_bytes(&self, replica: ReplicaId) -> Vec<u64>;
 
     /// Returns `None` if the replica has nothing to import.
     fn get_import_progress(&self, _replica: ReplicaId) -> Option<ImportProgress> {
@@ -303,10 +397,10 @@ pub trait Storage {
     /// Returns the tail in index order. A write whose data has become unreadable has no bytes.
     fn get_tail(&self, replica: ReplicaId) -> Vec<Entry>;
     fn get_tail_epoch(&self, replica: ReplicaId, index: LogIndex) -> Option<Epoch>;
-    /// Returns an estimate of the disk space that the replica's blocks take.
+    /// Returns an estimate of the disk space that the replica's blocks take, in all layers.
     fn get_allocated_bytes(&self, replica: ReplicaId) -> u64;
     fn get_space(&self) -> DiskSpace;
-    /// Whether a full disk keeps taking writes to blocks that hold data. False if their write-back
+    /// Whether a full disk keeps taking writes to blocks that hold data in the live layer. False if their write-back
     /// or their checkpoint could lack space.
     fn accepts_overwrites(&self) -> bool {
         true

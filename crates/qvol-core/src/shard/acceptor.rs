@@ -585,10 +585,9 @@ impl Replica {
         commit_index: LogIndex,
         query: Query,
     ) {
-        let (Query::Blocks(blocks) | Query::Extents(blocks) | Query::Changes { blocks, .. }) =
-            &query;
+        let blocks = &query.get_blocks();
         if !is_valid_range(blocks)
-            || (matches!(query, Query::Blocks(_)) && blocks.end - blocks.start > MAX_ENTRY_BLOCKS)
+            || (query.is_block_read() && blocks.end - blocks.start > MAX_ENTRY_BLOCKS)
         {
             return;
         }

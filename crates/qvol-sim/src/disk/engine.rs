@@ -2,7 +2,7 @@
 
 use std::{any::Any, time::Duration};
 
-use qvol_core::{BLOCK_BYTES, ReplicaId};
+use qvol_core::{BLOCK_BYTES, LogIndex, ReplicaId};
 use qvol_storage::{
     EngineOptions, FileId, MappedEngine, SectorDefect, SimulatedDisk, SimulatedDiskOptions,
 };
@@ -158,7 +158,7 @@ impl Backend for MappedEngine<SimulatedDisk> {
         }
     }
 
-    fn corrupt_block(&mut self, replica: ReplicaId, block: u64) {
+    fn corrupt_block_at(&mut self, replica: ReplicaId, block: u64, _cut: LogIndex) {
         for (file, offset) in self.locate_block(replica, block).data {
             self.get_disk_mut().corrupt_byte(file, offset);
         }

@@ -7,9 +7,10 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{
-    BlockRun, DiskSpace, Entry, Epoch, LogIndex, MemoryStorage, Progress, Query, RecordKey,
+    BlockRun, DiskSpace, Entry, Epoch, Layers, LogIndex, MemoryStorage, Progress, Query, RecordKey,
     ReplicaId, Storage, StorageError, StorageEvent, WalPosition,
 };
+use rangemap::RangeSet;
 
 use super::{Backend, Damage, DiskConditions, Image};
 use crate::random::Draw;
@@ -34,6 +35,7 @@ enum ReplicaMutation {
     Commit(LogIndex),
     Repair(Vec<BlockRun>),
     MarkComplete(LogIndex),
+    SetLayers(Layers),
 }
 
 impl Mutation {
@@ -49,6 +51,7 @@ impl Mutation {
                 ReplicaMutation::Commit(index) => storage.commit_entries(replica, index),
                 ReplicaMutation::Repair(runs) => storage.repair_blocks(replica, runs)?,
                 ReplicaMutation::MarkComplete(index) => storage.mark_complete(replica, index),
+                ReplicaMutation::SetLayers(layers) => storage.set_layers(replica, layers),
             },
         }
         Ok(())
@@ -141,6 +144,7 @@ impl Image for ModelImage {
             conditions: DiskConditions::default(),
             running_sync: None,
             must_fail_sync: false,
+            layer_positions: BTreeMap::new(),
             queries: BTreeMap::new(),
         })
     }
@@ -161,6 +165,8 @@ struct ModelStorage {
     must_fail_sync: bool,
     /// Replicas that may have tail entries at or below their commit index.
     unapplied: BTreeSet<ReplicaId>,
+    /// Of the last change of each replica's layers.
+    layer_positions: BTreeMap<ReplicaId, WalPosition>,
     /// By end time and token.
     queries: BTreeMap<(Duration, u64), RunningQuery>,
     events: VecDeque<StorageEvent>,
@@ -225,10 +231,10 @@ impl Backend for ModelStorage {
         self.conditions = conditions;
     }
 
-    fn corrupt_block(&mut self, replica: ReplicaId, block: u64) {
+    fn corrupt_block_at(&mut self, replica: ReplicaId, block: u64, cut: LogIndex) {
         self.image.apply_recent(0);
-        self.image.base.corrupt_block(replica, block);
-        self.live.corrupt_block(replica, block);
+        self.image.base.corrupt_block_at(replica, block, cut);
+        self.live.corrupt_block_at(replica, block, cut);
     }
 
     fn set_sync_failing(&mut self, is_failing: bool) {
@@ -304,6 +310,29 @@ impl Storage for ModelStorage {
 
     fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex) {
         self.mutate_replica(replica, ReplicaMutation::MarkComplete(index));
+    }
+
+    fn set_layers(&mut self, replica: ReplicaId, layers: Layers) {
+        if self.get_layers(replica).is_some_and(|old| *old != layers) {
+            self.mutate_replica(replica, ReplicaMutation::SetLayers(layers));
+            let position = self.request_sync();
+            self.layer_positions.insert(replica, position);
+        }
+    }
+
+    fn get_layers(&self, replica: ReplicaId) -> Option<&Layers> {
+        self.live.get_layers(replica)
+    }
+
+    fn get_purged_versions(&self, replica: ReplicaId) -> RangeSet<LogIndex> {
+        match self.layer_positions.get(&replica) > Some(&self.image.durable_position) {
+            true => RangeSet::new(),
+            false => self.live.get_purged_versions(replica),
+        }
+    }
+
+    fn get_layer_bytes(&self, replica: ReplicaId) -> Vec<u64> {
+        self.live.get_layer_bytes(replica)
     }
 
     fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {

@@ -10,10 +10,11 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{
-    BlockData, BlockRun, DiskSpace, Entry, Epoch, ImportProgress, LogIndex, Operation, Priority,
-    Progress, Query, QueryResult, RecordKey, ReplicaCondition, ReplicaId, Storage, StorageError,
-    StorageEvent, VolumeConfig, VolumeId, WalPosition,
+    BlockData, BlockRun, DiskSpace, Entry, Epoch, ImportProgress, Layers, LogIndex, Operation,
+    Priority, Progress, Query, QueryResult, RecordKey, ReplicaCondition, ReplicaId, Storage,
+    StorageError, StorageEvent, VolumeConfig, VolumeId, WalPosition,
 };
+use rangemap::RangeSet;
 
 use super::Backend;
 
@@ -258,6 +259,22 @@ impl Storage for ObservedStorage {
 
     fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex) {
         self.backend.mark_complete(replica, index);
+    }
+
+    fn set_layers(&mut self, replica: ReplicaId, layers: Layers) {
+        self.backend.set_layers(replica, layers);
+    }
+
+    fn get_layers(&self, replica: ReplicaId) -> Option<&Layers> {
+        self.backend.get_layers(replica)
+    }
+
+    fn get_purged_versions(&self, replica: ReplicaId) -> RangeSet<LogIndex> {
+        self.backend.get_purged_versions(replica)
+    }
+
+    fn get_layer_bytes(&self, replica: ReplicaId) -> Vec<u64> {
+        self.backend.get_layer_bytes(replica)
     }
 
     fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {

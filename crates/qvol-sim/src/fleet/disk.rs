@@ -10,6 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::*;
+use rangemap::RangeSet;
 
 use super::device::Device;
 use crate::{from_micros, random::Draw};
@@ -196,6 +197,22 @@ impl Storage for FleetDisk {
 
     fn mark_complete(&mut self, replica: ReplicaId, index: LogIndex) {
         self.memory.mark_complete(replica, index);
+    }
+
+    fn set_layers(&mut self, replica: ReplicaId, layers: Layers) {
+        self.memory.set_layers(replica, layers);
+    }
+
+    fn get_layers(&self, replica: ReplicaId) -> Option<&Layers> {
+        self.memory.get_layers(replica)
+    }
+
+    fn get_purged_versions(&self, replica: ReplicaId) -> RangeSet<LogIndex> {
+        self.memory.get_purged_versions(replica)
+    }
+
+    fn get_layer_bytes(&self, replica: ReplicaId) -> Vec<u64> {
+        self.memory.get_layer_bytes(replica)
     }
 
     fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut, Range};
 
-use qvol_core::{BLOCK_BYTES, LogIndex, ReplicaId, WalPosition};
+use qvol_core::{BLOCK_BYTES, Layers, LogIndex, ReplicaId, WalPosition};
 
 use super::{
     map::{Map, MissingPage, Subtree, page::Pointer},
@@ -32,6 +32,7 @@ pub enum Detail {
 pub struct Replica {
     log: ReplicaLog,
     pub root: Subtree,
+    pub layers: Layers,
     /// It lies below the tree, until the replica is imported.
     pub source: Option<Box<SparseSource>>,
     /// Oldest first, and only for generations that changed the replica.

@@ -27,10 +27,15 @@ pub enum Scan {
 pub fn get_scope(query: &Query) -> (Range<u64>, Detail) {
     let clip = |blocks: &Range<u64>, end: u64| blocks.start..blocks.end.min(end).max(blocks.start);
     match query {
-        Query::Blocks(blocks) => {
+        Query::Blocks(blocks) | Query::BlocksAt { blocks, .. } => {
             (clip(blocks, blocks.start.saturating_add(MAX_ENTRY_BLOCKS)), Detail::Values)
         }
-        Query::Extents(blocks) => (clip(blocks, u64::MAX / BLOCK_BYTES), Detail::Allocation),
+        Query::Extents(blocks)
+        | Query::ExtentsAt { blocks, .. }
+        | Query::LiveLayerExtents(blocks)
+        | Query::Differences { blocks, .. } => {
+            (clip(blocks, u64::MAX / BLOCK_BYTES), Detail::Allocation)
+        }
         Query::Changes { blocks, excluded_versions, .. } => {
             let version = excluded_versions.get(&1).map_or(0, |versions| versions.end - 1);
             (clip(blocks, u64::MAX), Detail::NewerThan(version))
@@ -41,10 +46,13 @@ pub fn get_scope(query: &Query) -> (Range<u64>, Detail) {
 pub fn scan_query(replica: &Replica, map: &mut Map, query: &Query) -> Result<Scan, MissingPage> {
     let (blocks, detail) = get_scope(query);
     match query {
-        Query::Blocks(_) => {
+        Query::Blocks(_) | Query::BlocksAt { .. } => {
             Ok(Scan::Runs(replica.resolve_blocks(map, blocks.clone())?, blocks.end))
         }
-        Query::Extents(_) => scan_extents(replica, map, blocks),
+        Query::Extents(_)
+        | Query::ExtentsAt { .. }
+        | Query::LiveLayerExtents(_)
+        | Query::Differences { .. } => scan_extents(replica, map, blocks),
         Query::Changes { excluded_versions, max_bytes, omits_data, .. } => {
             scan_changes(replica, map, (blocks, detail), excluded_versions, *max_bytes, *omits_data)
         }

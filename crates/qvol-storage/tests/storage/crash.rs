@@ -81,7 +81,7 @@ fn query_model(model: &mut MemoryStorage, replica: ReplicaId, query: Query) -> O
     let Some(StorageEvent::QueryCompleted { result, .. }) = model.pop_event() else { panic!() };
     match result.ok()? {
         QueryResult::Blocks(runs) | QueryResult::Changes { runs, .. } => Some(collect_values(runs)),
-        QueryResult::Extents(_) => panic!("extents have no values"),
+        other => panic!("{other:?} has no values"),
     }
 }
 

@@ -41,10 +41,13 @@ impl ReadQueue {
         now: Duration,
     ) -> bool {
         let (flow, weight, bytes) = match &query {
-            Query::Blocks(blocks) => {
+            Query::Blocks(blocks) | Query::BlocksAt { blocks, .. } => {
                 (Flow::Guest(replica), weight, (blocks.end - blocks.start) * crate::BLOCK_BYTES)
             }
-            Query::Extents(_) => (Flow::Guest(replica), weight, crate::REQUEST_COST),
+            Query::Extents(_)
+            | Query::ExtentsAt { .. }
+            | Query::LiveLayerExtents(_)
+            | Query::Differences { .. } => (Flow::Guest(replica), weight, crate::REQUEST_COST),
             Query::Changes { max_bytes, .. } => {
                 (Flow::Background, Weight::default(), u64::from(*max_bytes))
             }

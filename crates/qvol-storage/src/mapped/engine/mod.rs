@@ -4,10 +4,11 @@ use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_BYTES, BlockData, BlockRun, DiskSpace, Entry, Epoch, ImportProgress, LogIndex,
+    BLOCK_BYTES, BlockData, BlockRun, DiskSpace, Entry, Epoch, ImportProgress, Layers, LogIndex,
     MAX_ENTRY_BLOCKS, Priority, Progress, Query, RecordKey, ReplicaId, Storage, StorageError,
     StorageEvent, WalPosition,
 };
+use rangemap::RangeSet;
 
 use super::{
     check::{SpaceReport, check_space},
@@ -667,6 +668,22 @@ impl<D: Disk> Storage for MappedEngine<D> {
         runs: Vec<BlockRun>,
     ) -> Result<(), StorageError> {
         self.log_import(replica, blocks, runs)
+    }
+
+    fn set_layers(&mut self, _replica: ReplicaId, layers: Layers) {
+        assert!(layers.is_flat(), "the mapped engine does not store layers yet");
+    }
+
+    fn get_layers(&self, replica: ReplicaId) -> Option<&Layers> {
+        self.store.state.get_replica(replica).map(|replica| &replica.layers)
+    }
+
+    fn get_purged_versions(&self, _replica: ReplicaId) -> RangeSet<LogIndex> {
+        RangeSet::new()
+    }
+
+    fn get_layer_bytes(&self, replica: ReplicaId) -> Vec<u64> {
+        vec![self.get_allocated_bytes(replica)]
     }
 
     fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {

@@ -87,9 +87,7 @@ impl Read {
     }
 
     pub fn get_blocks(&self) -> Range<u64> {
-        let (Query::Blocks(blocks) | Query::Extents(blocks) | Query::Changes { blocks, .. }) =
-            &self.query;
-        blocks.clone()
+        self.query.get_blocks()
     }
 
     /// Returns the blocks of data that each answer carries.

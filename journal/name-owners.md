@@ -29,4 +29,4 @@ The model needs that H, or a host with a later cache, is the only evidence.
 In Y the name is not reused, and the same are unreachable. M has the same state and gets the same messages. P3 and P4 make it serve its name in Y, so it does in X.
 
 Not covered by this proof, and so still a known issue: a volume that 0.3.0 created is not checked with a search, because that would cost every plain handshake 0.5 s in a store outage.
-It needs an unnoticed restore first.
+It needs an unnoticed restore first. Nor does a lookup search if a running store names the older volume, as after a recovery under 0.2.0 whose hosts have yet to report.

@@ -90,6 +90,14 @@ pub enum HostCall {
     StartScrub(VolumeId),
     /// Writes and syncs a record on each disk. An idle disk's failure is otherwise unnoticed.
     SyncDisks,
+    /// As [`Self::SyncDisks`], for these disks only.
+    SyncSlots(Vec<crate::Slot>),
+    /// As [`Self::DeclareCopyExact`], for one disk of a host that has several.
+    DeclareDiskExact {
+        slot: crate::Slot,
+        boot_number: u64,
+    },
+    ChangeDisk(crate::DiskChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -164,6 +172,7 @@ pub enum Reply {
         next_volume: VolumeId,
     },
     Replica(Member),
+    Slot(crate::Slot),
     /// The name's hash and the volume of each.
     Replicas(Vec<(u32, VolumeId)>),
     Volume(Box<VolumeStatus>),

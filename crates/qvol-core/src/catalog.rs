@@ -19,6 +19,9 @@ pub struct HostInfo {
     /// Where the node serves NBD, for `qvol volume uri`.
     pub nbd_socket: Option<String>,
     pub nbd_address: Option<String>,
+    /// Empty for a host of a release that had one disk.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub disks: BTreeMap<crate::Slot, crate::DiskMode>,
     /// The host admits no new replica.
     pub is_draining: bool,
     /// Raised by the host itself whenever it sees a record of itself that is untrue, and by a drain

@@ -13,6 +13,7 @@ mod clock;
 mod context;
 mod deferred;
 mod discovery;
+mod disks;
 pub mod flow;
 mod gateway;
 mod ids;
@@ -51,6 +52,8 @@ pub use client::{
 pub use client_id::{ClientId, ClientName, GuestName, NamespacedPid, Peer, ProcessId};
 pub use discovery::names::{NameKind, validate_chosen_name};
 pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarget};
+pub use disks::*;
+pub use gateway::DiskRequest;
 pub use gateway::{Event, Gateway, GatewayOptions, Role};
 pub use ids::{
     ClusterId, CohortId, CommandId, ConfigVersion, DiskId, Epoch, Incarnation, LogIndex,

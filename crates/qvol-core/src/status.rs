@@ -15,10 +15,13 @@ pub struct HostStatus {
     pub uptime: Duration,
     /// The other fields leave out a disk that is opening, and are outdated for one that hangs.
     pub shards: BTreeMap<Slot, ShardState>,
+    /// Has the same keys as `shards`.
+    pub disks: BTreeMap<Slot, crate::DiskStatus>,
     /// The sum over the disks.
     pub space: DiskSpace,
     /// Identifies this start on the first disk.
     pub boot_number: u64,
+    /// The worst of the disks.
     pub marker: MarkerState,
     /// Nobody can delete or move the files of any open disk.
     pub is_pinned: bool,
@@ -48,6 +51,18 @@ impl HostStatus {
     /// Returns the replicas that can answer a request. Those of a hung disk are only remembered.
     pub fn list_running_replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.replicas.iter().filter(|status| status.is_running(&self.shards))
+    }
+
+    pub fn list_running_slots(&self) -> impl Iterator<Item = Slot> {
+        self.shards.iter().filter(|(_, it)| **it == ShardState::Running).map(|(slot, _)| *slot)
+    }
+
+    /// Returns the free bytes of the disks that admit a new replica.
+    pub fn get_usable_bytes(&self) -> u64 {
+        let disks = self.list_running_slots().filter_map(|slot| self.disks.get(&slot));
+        let usable =
+            disks.filter(|it| it.info.mode == crate::DiskMode::Active && !it.space.is_full);
+        usable.map(|disk| disk.space.free_bytes).sum()
     }
 
     /// Whether `replicas` is current, and a replica that it lacks is not on the host.

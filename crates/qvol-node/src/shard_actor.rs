@@ -113,7 +113,10 @@ impl<S: Storage> ShardActor<S> {
 
     fn handle_message(&mut self, from: Endpoint, message: Message) {
         match (&message, &mut self.marker_writer) {
-            (Message::CallHost { call: HostCall::SyncDisks, .. }, Some(writer)) => {
+            (
+                Message::CallHost { call: HostCall::SyncDisks | HostCall::SyncSlots(_), .. },
+                Some(writer),
+            ) => {
                 // The sender repeats a call that is dropped.
                 if self.marker_probe.is_none() {
                     self.marker_probe = writer.start_probe().map(|probe| (probe, from, message));

@@ -246,10 +246,16 @@ impl Io {
     }
 
     pub async fn get_host_status(&self, node: NodeId) -> Result<Box<HostStatus>, CallError> {
+        // The callers act on the replicas that a status lacks.
+        Some(self.get_partial_status(node).await?)
+            .filter(|status| status.has_all_disks())
+            .ok_or_else(|| CallError::Busy("a disk of the host is not open".to_owned()))
+    }
+
+    /// Its lists may lack the replicas of a disk that is not running.
+    pub async fn get_partial_status(&self, node: NodeId) -> Result<Box<HostStatus>, CallError> {
         match self.call_host(node, HostCall::GetBriefStatus).await? {
-            Reply::Host(status) if status.has_all_disks() => Ok(status),
-            // The callers act on the replicas that a status lacks.
-            Reply::Host(_) => Err(CallError::Busy("a disk of the host is not open".to_owned())),
+            Reply::Host(status) => Ok(status),
             _ => Err(build_reply_error()),
         }
     }

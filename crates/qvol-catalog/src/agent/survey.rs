@@ -249,12 +249,16 @@ impl Survey {
 
     fn record_answer(&mut self, node: NodeId, status: Option<Box<HostStatus>>, now: Duration) {
         let Some(observation) = self.hosts.get_mut(&node) else { return };
-        let Some(status) = status else {
+        let Some(status) = status.filter(|it| it.has_all_disks() || it.get_usable_bytes() > 0)
+        else {
             observation.reachability = Reachability::Unreachable;
             observation.is_being_asked = false;
             return;
         };
-        self.volumes.merge_report(ReportSource::Survey(node), HostReport::from(&*status));
+        // A host with a failed disk takes replicas on its others, but cannot list all that it holds.
+        if status.has_all_disks() {
+            self.volumes.merge_report(ReportSource::Survey(node), HostReport::from(&*status));
+        }
         self.may_have_forgotten_deletions |= status.tombstone_counts.disks_at_limit > 0;
         let pending = status.replicas.iter().filter(|replica| replica.config.is_none());
         let pending_volumes = pending.map(|replica| {
@@ -268,9 +272,9 @@ impl Survey {
         *observation = Observation {
             pending_volumes: pending_volumes.collect(),
             reachability: Reachability::Reachable,
-            has_answered: true,
+            has_answered: observation.has_answered || status.has_all_disks(),
             is_being_asked: false,
-            free_bytes: if status.space.is_full { 0 } else { status.space.free_bytes },
+            free_bytes: status.get_usable_bytes(),
             replica_count: min_replica_count.max(status.replicas.len() as u64),
             has_new_replica: false,
             host: status.host,
@@ -367,7 +371,7 @@ impl Surveyor {
         nodes.sort_unstable();
         self.io.spawn(self, async move |surveyor| {
             let ask_host = async |(_, node)| {
-                let status = surveyor.io.get_host_status(node).await.ok();
+                let status = surveyor.io.get_partial_status(node).await.ok();
                 let mut survey = surveyor.state.borrow_mut();
                 if survey.generation == generation {
                     survey.record_answer(node, status, surveyor.io.get_time());

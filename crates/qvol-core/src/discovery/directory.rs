@@ -126,6 +126,13 @@ impl Directory {
         }
     }
 
+    /// Publishes this host's `disks`, if they have changed.
+    pub fn set_own_disks(&mut self, disks: BTreeMap<crate::Slot, crate::DiskMode>, unix_time: u64) {
+        if let Some(host) = self.own_host.take_if(|host| host.disks != disks) {
+            self.set_own_host(HostInfo { disks, ..host }, unix_time);
+        }
+    }
+
     pub fn merge_host(&mut self, id: NodeId, host: &HostInfo) {
         let known = self.catalog.hosts.get(&id);
         // A drain may have given another record of this host the same version.

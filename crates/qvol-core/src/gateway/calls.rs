@@ -160,6 +160,7 @@ impl Gateway {
             HostCall::ListUnrecordedDeletions { first_volume } => {
                 Some(Reply::Deletions(self.shards.list_unrecorded_deletions(*first_volume)))
             }
+            HostCall::ChangeDisk(change) => return self.queue_disk_change(from, token, change),
             HostCall::ListCopies(volume) => self.list_copies(*volume),
             HostCall::GetListing(name) => {
                 let volumes = &self.get_catalog().volumes;
@@ -176,7 +177,8 @@ impl Gateway {
                 } else if call == HostCall::SetDraining(true) {
                     self.context.directory.record_drain_request(self.context.unix_time);
                 }
-                let caller = Caller { endpoint: from, token, allocating_volume: None };
+                let caller =
+                    Caller { endpoint: from, token, allocating_volume: None, excluded_slot: None };
                 self.shard_calls.forward_call(&mut self.context, &self.shards, caller, &call);
                 None
             }
@@ -186,7 +188,8 @@ impl Gateway {
         }
     }
 
-    /// Returns `None` while a disk is opening, because the caller acts on what the list lacks.
+    /// Returns `None` while a disk is opening, because the caller acts on what the list lacks. After the
+    /// start, a disk that stays closed counts as a silent host does, and the other disks answer.
     fn find_replicas(&self, name_hashes: &[u32]) -> Option<Reply> {
         let replicas = self.shards.list_statuses(&self.context);
         let replicas = replicas.map(|ReplicaStatus { config, volume, .. }| {
@@ -194,7 +197,9 @@ impl Gateway {
             (name_hash.unwrap_or(volume.get_name_hash()), volume)
         });
         let matches = replicas.filter(|(name_hash, _)| name_hashes.contains(name_hash));
-        self.shards.are_all_open().then(|| Reply::Replicas(matches.collect()))
+        let has_started = self.context.now > crate::timing::STARTUP_GRACE
+            && self.shards.list_disks().next().is_some();
+        (self.shards.are_all_open() || has_started).then(|| Reply::Replicas(matches.collect()))
     }
 
     /// Returns `None` if the host's only copy may be on a disk that is opening or hung.

@@ -106,8 +106,13 @@ impl Gateway {
                 self.enqueue_store_query(NameQuery { from, name, token })
             }
 
-            Message::AllocateReplica { volume, token, required_bytes } => {
-                let caller = Caller { endpoint: sender, token, allocating_volume: Some(volume) };
+            Message::AllocateReplica { volume, token, required_bytes, excluded_slot } => {
+                let caller = Caller {
+                    endpoint: sender,
+                    token,
+                    allocating_volume: Some(volume),
+                    excluded_slot,
+                };
                 let call = HostCall::CreateReplica { volume, required_bytes };
                 self.shard_calls.forward_call(context, &self.shards, caller, &call);
             }

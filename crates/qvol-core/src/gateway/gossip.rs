@@ -108,7 +108,7 @@ impl Gateway {
         let context = &mut self.context;
         let disks = self.shards.list_heartbeats(node);
         let is_known = !disks.is_empty() && disks.iter().all(|disk| disk.is_checked);
-        let running_disks = self.shards.list_running_disks(context);
+        let usable_disks = self.shards.list_usable_disks(context);
         // A mass outage has to be noticed well within `replace_delay`.
         let may_skip_next = context.is_overloaded
             && context.settings.replace_delay >= MIN_REPLACE_DELAY_FOR_SKIPPING;
@@ -119,7 +119,7 @@ impl Gateway {
             introduction: context.directory.get_own_host().filter(|_| !is_known).cloned(),
             host_digest: context.directory.get_host_digest(),
             is_to_peer: context.peers.contains(node),
-            free_bytes: running_disks.map(|(_, disk)| disk.space.free_bytes).sum(),
+            free_bytes: usable_disks.iter().map(|(_, space, _)| space.free_bytes).sum(),
         };
         context.peers.record_sent_heartbeat(node, may_skip_next);
         context.send(node, Message::Heartbeat(Box::new(heartbeat)));

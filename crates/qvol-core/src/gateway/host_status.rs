@@ -75,9 +75,10 @@ impl Gateway {
             host: context.directory.get_own_host()?.clone(),
             uptime: self.clock.get_uptime(),
             shards: self.shards.list_states(context),
+            disks: self.shards.list_disk_statuses(),
             space,
             boot_number: first_disk.map_or(0, |disk| disk.boot_number),
-            marker: first_disk.map(|disk| disk.marker).unwrap_or_default(),
+            marker: disks().map(|disk| disk.marker).max().unwrap_or_default(),
             is_pinned: first_disk.is_some() && disks().all(|disk| disk.is_pinned),
             volumes: (self.list_volume_statuses(first_volume, |name| scope.includes(name)))
                 .take(MAX_PAGE_CONFIG_COUNT + 1)

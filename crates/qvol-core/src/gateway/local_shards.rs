@@ -7,8 +7,9 @@ use std::{
 };
 
 use crate::{
-    DiskHeartbeat, Epoch, Incarnation, Location, MarkerState, NodeId, ReplicaId, ReplicaStatus,
-    ShardState, ShardUpdate, Slot, StatusScope, TombstoneCounts, VolumeConfig, VolumeId,
+    DiskHeartbeat, DiskInfo, DiskMode, DiskStatus, Epoch, Incarnation, Location, MarkerState,
+    NodeId, ReplicaCondition, ReplicaId, ReplicaStatus, ShardState, ShardUpdate, Slot, StatusScope,
+    TombstoneCounts, VolumeConfig, VolumeId,
     context::Context,
     protocol::updates::{DiskSummary, ReplicaSummary, TombstoneSummary},
 };
@@ -88,12 +89,19 @@ pub(super) struct LocalShards {
     /// Each replaces its entry of `by_slot` with the last page of the whole state.
     partial_views: BTreeMap<Slot, ShardView>,
     has_new_election: bool,
+    /// A disk without an entry is active.
+    pub infos: BTreeMap<Slot, DiskInfo>,
 }
 
 impl LocalShards {
     pub fn new(slots: &[Slot]) -> Self {
         let by_slot = slots.iter().map(|slot| (*slot, None)).collect();
-        Self { by_slot, partial_views: BTreeMap::new(), has_new_election: false }
+        Self {
+            by_slot,
+            partial_views: BTreeMap::new(),
+            has_new_election: false,
+            infos: BTreeMap::new(),
+        }
     }
 
     pub fn set_slots(&mut self, slots: &[Slot]) {
@@ -208,6 +216,42 @@ impl LocalShards {
         context: &Context,
     ) -> impl Iterator<Item = (Slot, &DiskSummary)> {
         self.list_running_views(context).map(|(slot, view)| (slot, &view.disk))
+    }
+
+    pub fn is_active(&self, slot: Slot) -> bool {
+        self.infos.get(&slot).is_none_or(|info| info.mode == DiskMode::Active)
+    }
+
+    /// Returns the disks that admit a replica if it fits, each with its space and its replica count.
+    pub fn list_usable_disks(&self, context: &Context) -> Vec<(Slot, crate::DiskSpace, usize)> {
+        let states = self.list_states(context);
+        let usable = (self.list_views())
+            .filter(|(slot, _)| states[slot] == ShardState::Running && self.is_active(*slot));
+        usable.map(|(slot, view)| (slot, view.disk.space, view.replicas.len())).collect()
+    }
+
+    pub fn list_disk_statuses(&self) -> BTreeMap<Slot, DiskStatus> {
+        let build_status = |(slot, view): (&Slot, &Option<ShardView>)| {
+            let info = self.infos.get(slot).cloned().unwrap_or_default();
+            let Some(view) = view else {
+                return (*slot, DiskStatus { info, ..DiskStatus::default() });
+            };
+            let DiskSummary { space, boot_number, marker, is_pinned, .. } = view.disk;
+            let list_replicas = || view.list_summaries().map(|summary| &summary.status);
+            let status = DiskStatus {
+                info,
+                space,
+                boot_number,
+                marker,
+                is_pinned,
+                replica_count: list_replicas().filter(|it| it.config.is_some()).count(),
+                copied_replica_count: list_replicas()
+                    .filter(|it| it.condition == ReplicaCondition::Copied)
+                    .count(),
+            };
+            (*slot, status)
+        };
+        self.by_slot.iter().map(build_status).collect()
     }
 
     /// Returns what a heartbeat to `peer` says about each open disk.

@@ -5,6 +5,7 @@ mod broadcasts;
 mod calls;
 pub(crate) mod candidate;
 pub(crate) mod controller;
+mod disk_changes;
 mod dispatch;
 pub(crate) mod frontend;
 mod gossip;
@@ -27,6 +28,7 @@ use std::{
     time::Duration,
 };
 
+pub use self::disk_changes::DiskRequest;
 use self::{
     calls::OutgoingCall, candidate::Candidate, controller::Controller, frontend::Frontend,
     gossip::Gossip, local_shards::LocalShards, lookup::Lookups, name_queries::StoreQueries,
@@ -112,6 +114,7 @@ pub struct Gateway {
     frontend: Frontend,
     shards: LocalShards,
     shard_calls: ShardCalls,
+    disk_requests: Vec<DiskRequest>,
     witnesses: Witnesses,
     controllers: BTreeMap<VolumeId, Controller>,
     dirty_controllers: BTreeSet<VolumeId>,
@@ -154,6 +157,7 @@ impl Gateway {
             frontend,
             shards: LocalShards::new(&slots),
             shard_calls: ShardCalls::default(),
+            disk_requests: Vec::new(),
             witnesses: Witnesses::default(),
             controllers: BTreeMap::new(),
             dirty_controllers: BTreeSet::new(),

@@ -13,6 +13,8 @@ use crate::{
 
 /// Further calls are dropped, and their callers repeat them.
 const MAX_CALL_COUNT: usize = 1 << 15;
+/// Bounds the work of choosing a disk.
+const MAX_COUNTED_CALL_COUNT: usize = 256;
 /// A caller that has not repeated its call for this many intervals has given up.
 const MAX_MISSED_RETRANSMISSION_COUNT: u32 = 20;
 
@@ -22,11 +24,13 @@ pub(super) struct Caller {
     pub token: u64,
     /// Set if the call is a [`Message::AllocateReplica`] for this volume.
     pub allocating_volume: Option<VolumeId>,
+    /// The disk that must not get that replica.
+    pub excluded_slot: Option<Slot>,
 }
 
 impl Caller {
     fn send_result(self, context: &mut Context, result: CallResult) {
-        let Self { endpoint, token, allocating_volume } = self;
+        let Self { endpoint, token, allocating_volume, .. } = self;
         let message = match (allocating_volume, result) {
             (None, result) => Message::CallReply { token, result },
             (Some(volume), Ok(Reply::Replica(member))) => {
@@ -64,11 +68,17 @@ impl ShardCalls {
         call: &HostCall,
     ) {
         if !self.tokens.contains_key(&caller) {
-            let unanswered = match choose_slots(context, shards, call) {
-                Ok(slots) if slots.is_empty() || self.tokens.len() >= MAX_CALL_COUNT => return,
-                Ok(slots) => slots,
-                Err(error) => return caller.send_result(context, Err(error)),
+            // A burst of creates is spread before any shard has published its new replicas.
+            let count_calls = |slot| {
+                let recent = self.by_token.values().rev().take(MAX_COUNTED_CALL_COUNT);
+                recent.filter(|it| it.unanswered.contains(&slot)).count()
             };
+            let unanswered =
+                match choose_slots(context, shards, call, caller.excluded_slot, count_calls) {
+                    Ok(slots) if slots.is_empty() || self.tokens.len() >= MAX_CALL_COUNT => return,
+                    Ok(slots) => slots,
+                    Err(error) => return caller.send_result(context, Err(error)),
+                };
             let token = context.allocate_token();
             self.tokens.insert(caller, token);
             let repeated_at = context.now;
@@ -116,6 +126,8 @@ fn choose_slots(
     context: &Context,
     shards: &LocalShards,
     call: &HostCall,
+    excluded_slot: Option<Slot>,
+    count_calls: impl Fn(Slot) -> usize,
 ) -> Result<BTreeSet<Slot>, CallError> {
     let refuse = |reason| {
         let host = context.directory.get_host_name(context.id);
@@ -127,15 +139,28 @@ fn choose_slots(
     let find_pending =
         |volume| shards.find_slots(|it| it.status.volume == volume && it.status.config.is_none());
     let slots = match call {
-        HostCall::CreateReplica { volume, .. } => {
-            let pending = find_pending(*volume).pop_first();
-            if pending.is_none() && context.is_stopping {
+        HostCall::CreateReplica { volume, required_bytes } => {
+            let is_allowed = |slot| shards.is_active(slot) && Some(slot) != excluded_slot;
+            if !shards.list_slots().any(is_allowed) {
+                return refuse("has no other disk that admits a replica");
+            }
+            let mut disks = shards.list_usable_disks(context);
+            disks.retain(|(slot, ..)| is_allowed(*slot));
+            let pending = find_pending(*volume);
+            if pending.is_empty() && context.is_stopping {
                 return refuse("is draining or stopping");
             }
-            let disks = shards.list_running_disks(context);
-            let emptiest = disks.max_by_key(|(_, it)| (!it.space.is_full, it.space.free_bytes));
-            return Ok(pending.or(emptiest.map(|(slot, _)| slot)).into_iter().collect());
+            let best = disks.into_iter().max_by_key(|(slot, space, replica_count)| {
+                let has_room = !space.is_full
+                    && space.free_bytes.saturating_sub(space.reserve_bytes) > *required_bytes;
+                // Volumes are thin, so the replicas already there will claim their share.
+                let share_count = replica_count + count_calls(*slot) + 1;
+                (has_room, pending.contains(slot), space.free_bytes / share_count as u64)
+            });
+            return Ok(best.map(|(slot, ..)| slot).into_iter().collect());
         }
+        HostCall::SyncSlots(slots) => return Ok(slots.iter().copied().collect()),
+        HostCall::DeclareDiskExact { slot, .. } => return Ok([*slot].into()),
         HostCall::ActivateVolume(config) => {
             let own_voters = config.voters.iter().filter(|voter| voter.node == context.id);
             let slots = own_voters.map(|voter| voter.slot).chain(find_pending(config.volume));
@@ -150,9 +175,8 @@ fn choose_slots(
         HostCall::CommandReplica(command) => {
             shards.find_slots(|it| it.status.replica == command.expected.replica)
         }
-        HostCall::DeclareCopyExact { boot_number } => {
-            let disks = shards.list_disks().filter(|(_, disk)| disk.boot_number == *boot_number);
-            disks.map(|(slot, _)| slot).collect()
+        HostCall::DeclareCopyExact { .. } if shards.list_slots().count() > 1 => {
+            return refuse("has several disks; name the slot of the exact one");
         }
         _ => BTreeSet::new(),
     };

@@ -11,7 +11,7 @@ use super::{
     replicas::Replicas,
 };
 use crate::{
-    Endpoint, Member, Message, ReplicaId, Storage, VolumeId,
+    DiskMode, Endpoint, Member, Message, Part, ReplicaId, Storage, VolumeId,
     flow::Backoff,
     timing::{HOUSEKEEPING_INTERVAL, MAX_ABSENCE_CHECK_INTERVAL},
 };
@@ -37,7 +37,12 @@ pub(super) struct AbsenceChecks {
 }
 
 impl AbsenceChecks {
-    pub fn tick(&mut self, context: &mut Context, replicas: &Replicas) {
+    pub fn tick(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+    ) {
         let mut awaited: Vec<(VolumeId, &[Member])> = Vec::new();
         if self.cursor.is_none() && context.now >= self.next_pass_at {
             self.cursor = Some(VolumeId::default());
@@ -56,6 +61,15 @@ impl AbsenceChecks {
             for member in members {
                 questions.entry((*member).into()).or_default().push((volume, member.replica));
             }
+        }
+        drop(tombstones);
+        // A removed disk never opens again.
+        let is_removed = |to: &Endpoint, _: &mut Vec<_>| {
+            let host = context.hosts.get(&to.node);
+            matches!((host, to.part), (Some(host), Part::Shard(slot)) if host.get_disk_mode(slot) == DiskMode::Removed)
+        };
+        for (from, absent) in Vec::from_iter(questions.extract_if(.., is_removed)) {
+            self.handle_absences(disk, replicas, from, &absent);
         }
         for (to, replicas) in questions {
             let AskedShard { backoff, is_due } = self.shards.entry(to).or_default();

@@ -274,7 +274,7 @@ impl<S: Storage> Shard<S> {
             scrubber.request_rechecks(context, replicas);
             importer.request_turns(context, disk, replicas);
         }
-        self.absence_checks.tick(context, replicas);
+        self.absence_checks.tick(context, disk, replicas);
         replicas.tombstones.forget_oldest(&mut disk.storage);
         self.calls.advance_commands(context, disk, replicas, uptime);
         self.release_requests();

@@ -88,6 +88,7 @@ fn run_call(
         | HostCall::ListCopies(_)
         | HostCall::ListUnrecordedDeletions { .. }
         | HostCall::GetListing(_)
+        | HostCall::ChangeDisk(_)
         | HostCall::CommandReplica(_) => {
             return Err(CallError::NotFound);
         }
@@ -109,10 +110,11 @@ fn run_call(
                 replicas.tombstones.confirm_store(&mut disk.storage, volume);
             }
         }
-        HostCall::DeclareCopyExact { boot_number } => {
+        HostCall::DeclareCopyExact { boot_number }
+        | HostCall::DeclareDiskExact { boot_number, .. } => {
             declare_copy_exact(context, disk, replicas, boot_number)?
         }
-        HostCall::SyncDisks => disk.save_node_record(),
+        HostCall::SyncDisks | HostCall::SyncSlots(_) => disk.save_node_record(),
         HostCall::SetDraining(is_draining) => {
             disk.record.is_draining = is_draining;
             disk.save_node_record();

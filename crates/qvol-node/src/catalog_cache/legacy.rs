@@ -31,6 +31,7 @@ fn convert_host((id, host): (Id, Host)) -> (NodeId, HostInfo) {
     let (name, rack, peer_address, admin_address, nbd_socket, nbd_address, is_draining, version) =
         host;
     let host = HostInfo {
+        disks: Default::default(),
         peer_address,
         admin_address,
         nbd_socket,

@@ -189,6 +189,7 @@ fn describe_host(name: &str, host: &NodeConfig) -> HostInfo {
         nbd_socket: host.nbd_socket.to_str().map(String::from),
         nbd_address: host.get_nbd_address(name),
         is_draining: false,
+        disks: Default::default(),
         version: 0,
     }
 }

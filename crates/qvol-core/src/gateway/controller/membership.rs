@@ -7,7 +7,7 @@ use super::{
     replication::{Follower, Group, Replication},
 };
 use crate::{
-    CallError, Member, Message, NodeId, PlacementCandidate, REPLICA_COUNT, ReplicaId,
+    CallError, DiskMode, Member, Message, NodeId, PlacementCandidate, REPLICA_COUNT, ReplicaId,
     ReplicaRequest, RetainedReplica, VolumeConfig, choose_host,
     context::Context,
     flow::Backoff,
@@ -32,6 +32,8 @@ const MAX_RETAINED_COUNT: usize = 16;
 struct Allocation {
     node: NodeId,
     outgoing_voter: Option<ReplicaId>,
+    /// The outgoing voter's disk, if that is on `node` and must not get the new replica.
+    excluded_slot: Option<crate::Slot>,
     /// Ends the description of the event. `None` for a requested move.
     cause: Option<String>,
     token: u64,
@@ -60,6 +62,26 @@ pub(super) struct Membership {
 fn get_required_bytes(context: &Context, group: &Group) -> u64 {
     let followers = group.get_followers().iter().filter(|it| it.is_reachable(context));
     followers.filter_map(Follower::get_report).map(|it| it.allocated_bytes).fold(0, u64::max)
+}
+
+fn get_disk_mode(context: &Context, member: Member) -> DiskMode {
+    let host = context.directory.get_catalog().hosts.get(&member.node);
+    host.map(|host| host.get_disk_mode(member.slot)).unwrap_or_default()
+}
+
+/// Whether the host of `member` has another disk for its successor. The two are never in one voter set.
+fn has_other_disk(context: &Context, member: Member) -> bool {
+    let host = context.directory.get_catalog().hosts.get(&member.node);
+    host.is_some_and(|host| host.has_other_disk(member.slot))
+}
+
+/// Returns a voter whose disk is draining or removed, and why it is to be replaced.
+fn find_leaving_voter(context: &Context, config: &VolumeConfig) -> Option<(Member, &'static str)> {
+    config.voters.iter().find_map(|voter| match get_disk_mode(context, *voter) {
+        DiskMode::Active => None,
+        DiskMode::Draining => Some((*voter, "drains its disk")),
+        DiskMode::Removed => Some((*voter, "has removed its disk")),
+    })
 }
 
 /// Asks the lost voters to make room for their successors. `verified` has an intact copy of every block.
@@ -282,6 +304,7 @@ impl Membership {
         };
         if self.is_aborting
             || follower.is_lost()
+            || get_disk_mode(context, learner) != DiskMode::Active
             || self.absences.is_absent(context, follower, max_absence)
         {
             let host = context.directory.get_host_name(learner.node);
@@ -392,6 +415,10 @@ impl Membership {
             .absences
             .find_replaceable(context, group)
             .filter(|_| lost.is_none() && !context.is_replacement_suspended());
+        // A volume that lacks a voter gets that first.
+        let is_whole = lost.is_none() && group.get_config().voters.len() >= REPLICA_COUNT;
+        let absent =
+            absent.or_else(|| find_leaving_voter(context, group.get_config()).filter(|_| is_whole));
         let outgoing = lost.map(Follower::get_member).or(absent.map(|(member, _)| member));
         if outgoing.is_none() && group.get_config().voters.len() >= REPLICA_COUNT {
             // A pending move needs them, or it would ask the same host for ever.
@@ -401,7 +428,7 @@ impl Membership {
             }
             return;
         }
-        match self.choose_new_host(context, group, outgoing) {
+        match self.choose_new_host(context, group, outgoing, true) {
             Some(node) => {
                 let cause = absent.map(|(member, reason)| {
                     format!(", because {} {reason}", context.directory.get_host_name(member.node))
@@ -434,6 +461,7 @@ impl Membership {
         context: &mut Context,
         group: &Group,
         outgoing: Option<Member>,
+        allows_other_disk: bool,
     ) -> Option<NodeId> {
         let hosts = &context.directory.get_catalog().hosts;
         let staying: Vec<NodeId> = group
@@ -451,6 +479,11 @@ impl Membership {
         let is_outgoing_lost = outgoing
             .and_then(|member| group.find_follower(member))
             .is_some_and(|follower| follower.is_lost());
+        let is_other_disk_usable = outgoing.is_some_and(|member| {
+            allows_other_disk
+                && has_other_disk(context, member)
+                && !context.peers.is_down(member.node, context.now)
+        });
         let mean_free_bytes = context.peers.get_mean_free_bytes().max(1 << 30);
         let mut candidates: Vec<PlacementCandidate<'_>> = hosts
             .iter()
@@ -465,7 +498,9 @@ impl Membership {
             .filter_map(|(node, host)| {
                 let weight = match outgoing {
                     // A host that lost its replica gets the new one only if there is no better.
-                    Some(member) if member.node == *node => is_outgoing_lost.then_some(1)?,
+                    Some(member) if member.node == *node && !is_other_disk_usable => {
+                        is_outgoing_lost.then_some(1)?
+                    }
                     _ => context.peers.get_free_bytes(*node).unwrap_or(mean_free_bytes),
                 };
                 Some(PlacementCandidate { node: *node, rack: &host.rack, weight })
@@ -486,7 +521,11 @@ impl Membership {
         outgoing: Option<Member>,
         cause: Option<String>,
     ) {
+        // The disk of a lost replica works, and may be the only one with room.
+        let is_lost =
+            |it: &Member| replication.get_group().find_follower(*it).is_some_and(Follower::is_lost);
         self.allocation = Some(Allocation {
+            excluded_slot: outgoing.filter(|it| it.node == node && !is_lost(it)).map(|it| it.slot),
             cause,
             node,
             outgoing_voter: outgoing.map(|member| member.replica),
@@ -527,6 +566,7 @@ impl Membership {
                 Message::AllocateReplica {
                     volume: group.get_config().volume,
                     token: allocation.token,
+                    excluded_slot: allocation.excluded_slot,
                     required_bytes,
                 },
             );
@@ -570,7 +610,10 @@ impl Membership {
             return Ok(true);
         };
         if group.is_changing_members() {
+            let changes_disk =
+                config.get_members().any(|it| it.node == from && it.slot != outgoing.slot);
             let is_requested = config.outgoing_voter == Some(outgoing.replica)
+                && changes_disk == (to == Some(from))
                 && to.is_none_or(|to| config.get_members().any(|member| member.node == to));
             let reason = "another membership change is in progress; wait for it, or abort it";
             return is_requested.then_some(true).ok_or_else(|| CallError::Busy(reason.to_owned()));
@@ -583,14 +626,17 @@ impl Membership {
         }
         let refusals = &self.refusals;
         let node = match to {
-            Some(to) if config.get_members().any(|member| member.node == to) => {
+            Some(to)
+                if config.get_members().any(|member| member.node == to)
+                    && !(to == from && has_other_disk(context, outgoing)) =>
+            {
                 let host = context.directory.get_host_name(to);
                 return Err(CallError::Refused(format!(
                     "host {host} already holds a replica of the volume"
                 )));
             }
             Some(to) => Some(to).filter(|to| !refusals.iter().any(|(refuser, _)| refuser == to)),
-            None => self.choose_new_host(context, group, Some(outgoing)),
+            None => self.choose_new_host(context, group, Some(outgoing), false),
         };
         let Some(node) = node else {
             let reason = refusals

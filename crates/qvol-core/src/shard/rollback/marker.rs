@@ -51,7 +51,9 @@ impl WalIdentity {
 }
 
 /// Whether the markers would reveal a rollback of the data directory's whole file system.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum MarkerState {
     #[default]

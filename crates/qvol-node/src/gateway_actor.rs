@@ -232,7 +232,7 @@ impl Actor for GatewayActor {
         self.gateway.set_time(uptime);
         let has_requests = mem::take(&mut self.has_requests);
         if has_requests {
-            self.gateway.set_slots(&self.shards.list_slots());
+            self.shards.update_gateway(&mut self.gateway);
         }
         if uptime >= self.next_metrics_time {
             self.run_periodic_tasks(links, instant);
@@ -252,6 +252,7 @@ impl Actor for GatewayActor {
         }
         self.gateway.set_path_faults(links.get_path_faults());
         self.gateway.poll();
+        self.shards.forward_requests(&mut self.gateway);
         self.update_addresses(links);
         self.handle_gateway_events(links);
         links.set_overloaded(self.gateway.is_overloaded());

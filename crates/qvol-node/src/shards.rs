@@ -13,7 +13,7 @@ use std::{
 };
 
 use mio::{Interest, Token, Waker, unix::SourceFd};
-use qvol_core::{DiskEvidence, Settings, Shard, ShardOptions, Slot, Storage};
+use qvol_core::{CallResult, DiskInfo, DiskMode, DiskRequest, Gateway, DiskEvidence, Settings, Shard, ShardOptions, Slot, Storage};
 use qvol_transport::{LinkMetrics, Links, Router};
 
 use crate::{
@@ -63,6 +63,15 @@ struct Shared {
     gateway: Handle,
     /// Never locked while waiting for a shard.
     threads: Mutex<BTreeMap<Slot, ShardThread>>,
+    exchange: Mutex<DiskExchange>,
+}
+
+/// What the gateway and the thread that manages the disks pass each other.
+#[derive(Default)]
+struct DiskExchange {
+    disks: BTreeMap<Slot, DiskInfo>,
+    answers: Vec<(DiskRequest, CallResult)>,
+    on_request: Option<Box<dyn Fn(DiskRequest) + Send>>,
 }
 
 struct ShardThread {
@@ -73,7 +82,7 @@ struct ShardThread {
 
 impl Shards {
     pub(crate) fn new(router: Arc<Router>, settings: Settings, gateway: Handle) -> Self {
-        Self(Arc::new(Shared { router, settings, gateway, threads: Mutex::default() }))
+        Self(Arc::new(Shared { router, settings, gateway, threads: Mutex::default(), exchange: Mutex::default() }))
     }
 
     /// Returns at once. The new thread calls `on_start` when the shard serves, or with the reason why
@@ -124,6 +133,49 @@ impl Shards {
 
     pub fn list_slots(&self) -> Vec<Slot> {
         self.lock_threads().keys().copied().collect()
+    }
+
+    /// Replaces the host's disks. The gateway assumes that each holds replicas, with or without a shard,
+    /// unless it is removed.
+    pub fn set_disks(&self, disks: BTreeMap<Slot, DiskInfo>) {
+        if std::mem::replace(&mut self.lock_exchange().disks, disks.clone()) != disks {
+            self.0.gateway.wake_loop();
+        }
+    }
+
+    /// `on_request` runs on the gateway's thread, so it must not block.
+    pub fn set_request_handler(&self, on_request: impl Fn(DiskRequest) + Send + 'static) {
+        self.lock_exchange().on_request = Some(Box::new(on_request));
+    }
+
+    pub fn answer_request(&self, request: DiskRequest, result: CallResult) {
+        self.lock_exchange().answers.push((request, result));
+        self.0.gateway.wake_loop();
+    }
+
+    /// Gives `gateway` the slots, the disks and the answers.
+    pub(crate) fn update_gateway(&self, gateway: &mut Gateway) {
+        let (mut slots, mut exchange) = (self.list_slots(), self.lock_exchange());
+        slots.retain(|slot| !exchange.disks.contains_key(slot));
+        let disks = exchange.disks.iter().filter(|(_, disk)| disk.mode != DiskMode::Removed);
+        slots.extend(disks.map(|(slot, _)| *slot));
+        gateway.set_slots(&slots);
+        gateway.set_disks(exchange.disks.clone());
+        for (request, result) in exchange.answers.drain(..) {
+            gateway.answer_disk_request(&request, result);
+        }
+    }
+
+    pub(crate) fn forward_requests(&self, gateway: &mut Gateway) {
+        for request in gateway.take_disk_requests() {
+            if let Some(on_request) = &self.lock_exchange().on_request {
+                on_request(request);
+            }
+        }
+    }
+
+    fn lock_exchange(&self) -> MutexGuard<'_, DiskExchange> {
+        self.0.exchange.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// A hung disk does not keep the others from stopping cleanly.

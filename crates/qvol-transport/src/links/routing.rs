@@ -52,6 +52,10 @@ impl Mail {
     }
 }
 
+/// From this size on, a message between shards in different slots gets a link of its own. Only a running
+/// resync sends such messages, and the gateway's thread would otherwise have to decrypt them.
+const MIN_DIRECT_MESSAGE_BYTES: usize = 256 << 10;
+
 /// Returns the local owner and the key of the link for messages between `local` and `peer`.
 fn find_link(local: Part, peer: Endpoint, channel: Channel) -> (Part, LinkKey) {
     match channel {
@@ -86,6 +90,10 @@ impl Links {
 
     fn send_envelope(&mut self, node: NodeId, envelope: Envelope) {
         let peer = Endpoint { node, part: envelope.to };
+        // Otherwise scrubs and small resyncs would link every disk of a host to every disk of its peer.
+        let is_via_gateway = matches!((envelope.from, envelope.to), (Part::Shard(from), Part::Shard(to)) if from != to)
+            && envelope.message.estimate_bytes() < MIN_DIRECT_MESSAGE_BYTES;
+        let peer = if is_via_gateway { node.into() } else { peer };
         let (owner, key) = find_link(envelope.from, peer, envelope.message.get_channel());
         let is_up = |link: &mut Link| link.sender.is_some();
         if owner == self.part

@@ -97,11 +97,14 @@ fn print_status(cluster: &LocalCluster) -> anyhow::Result<()> {
     let get_pid = |daemon: &Daemon| daemon.get_pid().map(|pid| pid.as_raw_pid());
     let describe_node = |node: &Daemon| {
         let host = cluster.config.get_node(&node.name);
+        let directories = cluster.list_data_directories(&node.name);
+        let directories = Vec::from_iter(directories.iter().map(|path| path.to_string_lossy()));
         json!({
             "name": node.name,
             "pid": get_pid(node),
             "rack": host.rack,
-            "data_dir": host.data_directory.to_string_lossy(),
+            "data_dir": directories.first(),
+            "data_dirs": directories,
             "credentials_dir": cluster.get_credentials_directory(&node.name).to_string_lossy(),
             "log_file": node.log_path.to_string_lossy(),
             "nbd_socket": host.nbd_socket.to_string_lossy(),

@@ -96,6 +96,11 @@ impl Config {
                 "[hosts.{name}] contains a table; quote a name with dots, as in [hosts.\"{name}.example\"]"
             );
             let mut table = file.node.clone();
+            // Each of the two keys replaces the other.
+            let keys = ["data_directory", "data_directories"];
+            if keys.iter().any(|key| overrides.contains_key(*key)) {
+                table.retain(|key, _| !keys.contains(&key));
+            }
             table.extend(overrides);
             let host = NodeConfig::from_table(table, directory)
                 .with_context(|| format!("in [hosts.{name}]"))?;

@@ -6,10 +6,10 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use ipnet::IpNet;
-use qvol_core::{ClusterId, ResyncLimits, Settings};
+use qvol_core::{ClusterId, MAX_DISK_COUNT, ResyncLimits, Settings};
 use qvol_storage::{Backend, EngineOptions, FileDiskOptions, MIN_WAL_BYTES};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,9 @@ const SYSTEM_RUNTIME_DIRECTORY: &str = "/run/qvol-state";
 pub struct NodeConfig {
     pub rack: String,
     pub data_directory: PathBuf,
+    /// One for each disk, in place of `data_directory`. See [`Self::list_data_directories`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub data_directories: Vec<PathBuf>,
     /// Holds the markers that reveal a restored `data_directory`, so it belongs on another disk.
     pub state_directory: PathBuf,
     /// Holds a second copy of the markers. It belongs in memory, where no restore reaches it.
@@ -100,6 +103,7 @@ impl Default for NodeConfig {
         Self {
             rack: String::new(),
             data_directory: "/var/lib/qvol".into(),
+            data_directories: Vec::new(),
             state_directory: "state".into(),
             // Unlike XDG_RUNTIME_DIR, this is the same whatever starts the node.
             runtime_directory: format!("/dev/shm/qvol-{}", rustix::process::geteuid().as_raw())
@@ -150,22 +154,77 @@ impl NodeConfig {
             table.entry("state_directory").or_insert(SYSTEM_STATE_DIRECTORY.into());
             table.entry("runtime_directory").or_insert(SYSTEM_RUNTIME_DIRECTORY.into());
         }
+        let has_single_directory = table.contains_key("data_directory");
+        let has_list = table.contains_key("data_directories");
         let mut config: Self = table.try_into()?;
+        if has_list {
+            let first = config.data_directories.first();
+            let first = first.context("`data_directories` is empty; list one directory for each disk")?;
+            ensure!(
+                !has_single_directory || config.data_directories.contains(&config.data_directory),
+                "`data_directories` replaces `data_directory`; list {:?} there too, or delete that key",
+                config.data_directory
+            );
+            config.data_directory = first.clone();
+        }
         config.check_values()?;
         config.data_directory = directory.join(&config.data_directory);
         config.state_directory = directory.join(&config.state_directory);
         config.runtime_directory = directory.join(&config.runtime_directory);
         config.nbd_socket = directory.join(&config.nbd_socket);
+        config.data_directories.iter_mut().for_each(|path| *path = directory.join(&path));
+        let paths = config.list_data_directories();
+        ensure!(
+            paths.len() <= MAX_DISK_COUNT,
+            "`data_directories` has {} entries; a host has at most {MAX_DISK_COUNT} disks",
+            paths.len()
+        );
+        for (index, path) in paths.iter().enumerate() {
+            config.check_data_directory(path)?;
+            if let Some(other) = paths[..index].iter().find(|it| it.starts_with(path) || path.starts_with(it)) {
+                bail!("`data_directories` has {other:?} and {path:?}, which are the same or nested; list each disk once");
+            }
+        }
+        Ok(config)
+    }
+
+    pub fn check_data_directory(&self, directory: &Path) -> anyhow::Result<()> {
         for (key, path) in [
-            ("state_directory", &config.state_directory),
-            ("runtime_directory", &config.runtime_directory),
+            ("state_directory", &self.state_directory),
+            ("runtime_directory", &self.runtime_directory),
         ] {
             ensure!(
-                !path.starts_with(&config.data_directory),
+                !path.starts_with(directory),
                 "`{key}` is {path:?}, inside `data_directory`; put it on another file system"
             );
         }
-        Ok(config)
+        Ok(())
+    }
+
+    /// Returns the directories that the config names. `qvol disk add` gives a host more.
+    pub fn list_data_directories(&self) -> Vec<PathBuf> {
+        match self.data_directories.is_empty() {
+            true => vec![self.data_directory.clone()],
+            false => self.data_directories.clone(),
+        }
+    }
+
+    /// Returns the settings of the disk at `path`. Each disk after the first adds a third to the host's
+    /// memory. The `start_count` disks of the start share that equally, and a later one gets its third.
+    pub fn for_disk(&self, path: &Path, start_count: Option<usize>) -> Self {
+        let (numerator, denominator) = start_count.map_or((1, 3), |it| (it as u64 + 2, 3 * it as u64));
+        let scale_size = |Size(bytes)| match numerator == denominator {
+            true => Size(bytes),
+            false => Size(bytes / denominator * numerator / MIN_WAL_BYTES * MIN_WAL_BYTES),
+        };
+        Self {
+            data_directory: path.into(),
+            data_directories: Vec::new(),
+            wal_size: Size(scale_size(self.wal_size).0.max(MIN_WAL_BYTES)),
+            table_cache_size: scale_size(self.table_cache_size),
+            block_cache_size: scale_size(self.block_cache_size),
+            ..self.clone()
+        }
     }
 
     fn check_values(&self) -> anyhow::Result<()> {
@@ -199,7 +258,7 @@ impl NodeConfig {
             ("state_directory", &self.state_directory),
             ("runtime_directory", &self.runtime_directory),
             ("nbd_socket", &self.nbd_socket),
-        ] {
+        ].into_iter().chain(self.data_directories.iter().map(|path| ("data_directories", path))) {
             ensure!(!path.as_os_str().is_empty(), "`{key}` is empty; it must be a path");
             ensure!(
                 !path.starts_with("~"),

@@ -82,6 +82,19 @@ pub fn assign_racks(config: &mut Table, rack_count: u32) {
     }
 }
 
+/// Gives each node `disk_count` data directories.
+pub fn assign_disks(config: &mut Table, disk_count: usize) {
+    let hosts = config.get_mut("hosts").and_then(Value::as_table_mut).into_iter().flatten();
+    for (name, host) in hosts.filter_map(|(name, host)| Some((name, host.as_table_mut()?))) {
+        let paths = (0..disk_count).map(|slot| match slot {
+            0 => format!("nodes/{name}/data"),
+            _ => format!("nodes/{name}/data{slot}"),
+        });
+        host.remove("data_directory");
+        host.insert("data_directories".into(), Vec::from_iter(paths).into());
+    }
+}
+
 /// Applies `KEY=VALUE` to the `[node]` table, or `NAME.KEY=VALUE` to `[hosts.NAME]`.
 pub fn apply_setting(config: &mut Table, setting: &str) -> anyhow::Result<()> {
     let (path, text) = setting

@@ -19,7 +19,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use qvol_admin::{Client, HostState};
-use qvol_transport::credentials::Role;
+use qvol_transport::credentials::{Credentials, Role};
 use rustix::process::Signal;
 
 pub use self::{process::Daemon, store::StoreFault};
@@ -27,6 +27,7 @@ use crate::{
     config::{self, Config},
     credentials::{connect_client, create_authority},
     files,
+    runtime::disks::DiskSet,
 };
 
 const DEFAULT_NODE_COUNT: u32 = 5;
@@ -51,6 +52,9 @@ pub struct ClusterOptions {
     /// Spread the nodes over this many racks [default: no rack labels]
     #[arg(long = "racks", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub rack_count: Option<u32>,
+    /// The number of data directories of each node [default: 1]
+    #[arg(long = "disks", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=qvol_core::MAX_DISK_COUNT as i64))]
+    pub disk_count: Option<u32>,
     /// The coordination store [default: sqlite]
     #[arg(long)]
     pub store: Option<StoreKind>,
@@ -71,7 +75,7 @@ pub enum NodeAction {
     Resume,
     /// Start the node, however it ended
     Start,
-    /// Empty a stopped node's disk
+    /// Empty a stopped node's disks
     Wipe,
 }
 
@@ -111,7 +115,11 @@ impl LocalCluster {
         let mut table = if is_new {
             let node_count = options.node_count.unwrap_or(DEFAULT_NODE_COUNT);
             let store_kind = options.store.unwrap_or(StoreKind::Sqlite);
-            layout::build_config(&directory, node_count as usize, store_kind)?
+            let mut table = layout::build_config(&directory, node_count as usize, store_kind)?;
+            if let Some(disk_count) = options.disk_count.filter(|count| *count > 1) {
+                layout::assign_disks(&mut table, disk_count as usize);
+            }
+            table
         } else {
             let existing = Self::open(&directory)?;
             let (node_count, store_kind) = (existing.config.hosts.len(), existing.get_store_kind());
@@ -122,6 +130,13 @@ impl LocalCluster {
                  --store, or pass another --dir",
                 directory.display(),
                 existing.config.store.to_catalog_config().get_kind()
+            );
+            ensure!(
+                options.disk_count.is_none_or(|count| {
+                    existing.config.hosts.values().all(|it| it.list_data_directories().len() == count as usize)
+                }),
+                "the cluster in {} has another number of disks; omit --disks, and use `qvol disk add`",
+                directory.display()
             );
             files::read_text(&path)?.parse()?
         };
@@ -214,6 +229,15 @@ impl LocalCluster {
         self.directory.join(format!("nodes/{node_name}/credentials"))
     }
 
+    /// Includes the node's added disks, and omits the removed ones.
+    pub fn list_data_directories(&self, node_name: &str) -> Vec<PathBuf> {
+        let host = self.config.get_node(node_name);
+        match Credentials::load(&self.get_credentials_directory(node_name)) {
+            Ok(credentials) => DiskSet::load(host, &credentials.get_identity(), false).list_paths().into(),
+            Err(_) => host.list_data_directories(),
+        }
+    }
+
     /// Returns the nodes in numerical order.
     pub fn list_nodes(&self) -> Vec<Daemon> {
         let mut names: Vec<_> = self.config.hosts.keys().collect();
@@ -249,9 +273,10 @@ impl LocalCluster {
                 self.start_nodes(&nodes)
             }
             NodeAction::Wipe => names.iter().try_for_each(|name| {
-                let directory = &self.config.get_node(name).data_directory;
-                clear_directory(directory)
-                    .with_context(|| format!("cannot wipe {}", directory.display()))
+                self.list_data_directories(name).iter().try_for_each(|directory| {
+                    clear_directory(directory)
+                        .with_context(|| format!("cannot wipe {}", directory.display()))
+                })
             }),
         }
     }

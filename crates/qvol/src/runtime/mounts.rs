@@ -26,7 +26,7 @@ pub fn lacks_disk(directory: &Path, mount_table: &str) -> anyhow::Result<bool> {
 }
 
 /// Resolves the symbolic links in the part of `path` that exists.
-fn resolve_path(path: &Path) -> PathBuf {
+pub fn resolve_path(path: &Path) -> PathBuf {
     let mut resolved = path.ancestors().filter_map(|ancestor| {
         Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?))
     });

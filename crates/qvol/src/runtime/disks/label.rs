@@ -1,0 +1,66 @@
+//! The file that says which disk a data directory is, wherever it is mounted.
+
+use std::{fs, io, path::Path};
+
+use qvol_core::Slot;
+use serde::{Deserialize, Serialize};
+
+use crate::{files, runtime::disk::CLUSTER_FILE};
+
+const LABEL_FILE: &str = "disk-label";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Label {
+    pub host: String,
+    /// `None` from the format until a node opens the disk.
+    pub slot: Option<Slot>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum DirectoryContent {
+    /// No node has used the directory, or its disk is not mounted.
+    Unused,
+    /// It is from a release that had one disk, or its label is damaged.
+    Unlabeled,
+    Labeled(Label),
+}
+
+impl DirectoryContent {
+    pub fn read(directory: &Path) -> io::Result<Self> {
+        let bytes = match fs::read(directory.join(LABEL_FILE)) {
+            // Opening the disk reports these with the next step.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::NotFound
+                        | io::ErrorKind::NotADirectory
+                        | io::ErrorKind::PermissionDenied
+                ) =>
+            {
+                Vec::new()
+            }
+            // A bad sector in the label must not cost the disk.
+            Err(_) if fs::read(directory.join(CLUSTER_FILE)).is_ok() => Vec::new(),
+            result => result?,
+        };
+        Ok(match serde_json::from_slice(&bytes) {
+            Ok(label) => Self::Labeled(label),
+            Err(_) if directory.join(CLUSTER_FILE).exists() => Self::Unlabeled,
+            Err(_) => Self::Unused,
+        })
+    }
+
+    pub fn get_slot(&self) -> Option<Slot> {
+        match self {
+            Self::Labeled(label) => label.slot,
+            Self::Unused | Self::Unlabeled => None,
+        }
+    }
+}
+
+impl Label {
+    pub fn write(&self, directory: &Path) -> anyhow::Result<()> {
+        let text = serde_json::to_string(self)? + "\n";
+        files::write_atomically(&directory.join(LABEL_FILE), &text, files::PUBLIC_MODE)
+    }
+}

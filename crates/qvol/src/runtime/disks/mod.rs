@@ -1,0 +1,305 @@
+//! Finds a host's disks, gives each a shard, and carries out `qvol disk add`, `drain` and `remove`.
+//!
+//! One thread does that, and touches only the state directory. A data directory can hang, so each
+//! access to one has its own thread.
+
+mod changes;
+pub mod label;
+mod table;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    path::{Path, PathBuf},
+    sync::mpsc::{self, Receiver, SyncSender},
+    thread,
+    time::{Duration, Instant},
+};
+
+use qvol_core::{DiskInfo, DiskMode, DiskRequest, Slot};
+use qvol_node::{MarkerOptions, ShardError, Shards};
+use qvol_transport::credentials::Identity;
+
+use self::{
+    label::DirectoryContent,
+    table::{Directories, DirectoryState, DiskTable},
+};
+use super::{cache_directory::get_cache_directory, disk::DataDirectory};
+use crate::{config::NodeConfig, files};
+
+const TABLE_FILE: &str = "disks.json";
+/// Between two reads of a directory that has no shard. A read that takes longer counts as hung.
+const READ_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_EVENT_COUNT: usize = 256;
+
+enum Event {
+    Read(PathBuf, io::Result<DirectoryContent>),
+    Started(Slot, Result<(), ShardError>),
+    /// The shard tries again by itself.
+    Unavailable(Slot, String),
+    Requested(DiskRequest),
+    /// The directory of a [`qvol_core::DiskChange::Add`] is formatted, or is refused.
+    Prepared(DiskRequest, anyhow::Result<DirectoryContent>),
+}
+
+/// Is called once, when each disk serves or is refused. A host's only disk passes on its refusal.
+type StartCallback = Box<dyn FnOnce(Result<(), ShardError>) + Send>;
+
+/// The disks that a node starts with.
+pub struct DiskSet {
+    config: NodeConfig,
+    identity: Identity,
+    may_format: bool,
+    table: DiskTable,
+    paths: Vec<PathBuf>,
+}
+
+impl DiskSet {
+    /// Reads only the state directory. With `may_format`, empty directories are formatted.
+    pub fn load(config: &NodeConfig, identity: &Identity, may_format: bool) -> Self {
+        let mut table = load_table(config, identity);
+        let paths = table.list_start_paths(&config.list_data_directories());
+        Self { config: config.clone(), identity: identity.clone(), may_format, table, paths }
+    }
+
+    pub fn list_paths(&self) -> &[PathBuf] {
+        &self.paths
+    }
+
+    pub fn list_modes(&self) -> BTreeMap<Slot, DiskMode> {
+        self.table.entries.iter().map(|(slot, entry)| (*slot, entry.mode)).collect()
+    }
+
+    /// Returns at once, when the gateway knows of each disk.
+    pub fn start(
+        self,
+        shards: Shards,
+        on_start: impl FnOnce(Result<(), ShardError>) + Send + 'static,
+    ) -> io::Result<()> {
+        let (sender, receiver) = mpsc::sync_channel(MAX_EVENT_COUNT);
+        let request_sender = sender.clone();
+        // The caller repeats a request that is dropped.
+        shards.set_request_handler(move |it| _ = request_sender.try_send(Event::Requested(it)));
+        let manager = DiskManager {
+            directories: self.paths.iter().map(|it| (it.clone(), DirectoryState::Reading)).collect(),
+            saved_table: None,
+            reading_paths: BTreeSet::new(),
+            preparing_path: None,
+            errors: BTreeMap::new(),
+            unsettled_paths: self.paths.iter().cloned().collect(),
+            on_start: Some(Box::new(on_start)),
+            set: self,
+            shards,
+            sender,
+        };
+        manager.publish_disks();
+        thread::Builder::new().name("disks".into()).spawn(move || manager.run(&receiver)).map(drop)
+    }
+}
+
+fn get_table_path(config: &NodeConfig, identity: &Identity) -> PathBuf {
+    get_cache_directory(config, &identity.name, identity.cluster).join(TABLE_FILE)
+}
+
+/// Without the table, the labels still identify the disks that the config names.
+fn load_table(config: &NodeConfig, identity: &Identity) -> DiskTable {
+    let path = get_table_path(config, identity);
+    let result = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+    result.unwrap_or_else(|error| {
+        if error.kind() != io::ErrorKind::NotFound {
+            tracing::warn!(
+                path = %path.display(), %error,
+                "ignoring the table of disks; repeat `qvol disk add` for each that the config lacks"
+            );
+        }
+        DiskTable::default()
+    })
+}
+
+struct DiskManager {
+    set: DiskSet,
+    saved_table: Option<DiskTable>,
+    directories: Directories,
+    /// Each has a thread that reads its label.
+    reading_paths: BTreeSet<PathBuf>,
+    /// The directory that a thread formats for `qvol disk add`, and since when.
+    preparing_path: Option<(PathBuf, Instant)>,
+    /// Why a directory does not serve.
+    errors: BTreeMap<PathBuf, String>,
+    /// The directories that `on_start` waits for.
+    unsettled_paths: BTreeSet<PathBuf>,
+    on_start: Option<StartCallback>,
+    shards: Shards,
+    sender: SyncSender<Event>,
+}
+
+impl DiskManager {
+    fn run(mut self, receiver: &Receiver<Event>) {
+        self.start_reads();
+        let mut next_read_time = Instant::now() + READ_INTERVAL;
+        loop {
+            let timeout = next_read_time.saturating_duration_since(Instant::now());
+            if let Ok(event) = receiver.recv_timeout(timeout) {
+                self.handle_event(event);
+            }
+            if Instant::now() >= next_read_time {
+                next_read_time = Instant::now() + READ_INTERVAL;
+                for path in &self.reading_paths {
+                    if let Some(state @ DirectoryState::Reading) = self.directories.get_mut(path) {
+                        *state = DirectoryState::Unreadable;
+                    }
+                }
+                self.start_reads();
+            }
+            self.assign_slots();
+            self.publish_disks();
+            if let Some(on_start) = self.on_start.take_if(|_| self.unsettled_paths.is_empty()) {
+                on_start(Ok(()));
+            }
+            // The labels make up for a table that is outdated, and the marker reports the directory.
+            _ = self.save_table();
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Read(path, result) => {
+                self.reading_paths.remove(&path);
+                let Some(state) = self.directories.get_mut(&path) else { return };
+                match result {
+                    _ if matches!(state, DirectoryState::Assigned(_)) => {}
+                    Ok(content) => *state = DirectoryState::Read(content),
+                    Err(error) => {
+                        *state = DirectoryState::Unreadable;
+                        self.record_error(&path, format!("cannot read {}: {error}", path.display()));
+                    }
+                }
+            }
+            Event::Started(slot, result) => self.finish_start(slot, result),
+            Event::Unavailable(slot, error) => {
+                self.errors.extend(self.find_path(slot).map(|path| (path, error)));
+            }
+            Event::Requested(request) => self.handle_request(request),
+            Event::Prepared(request, result) => self.finish_addition(request, result),
+        }
+    }
+
+    fn find_path(&self, slot: Slot) -> Option<PathBuf> {
+        let mut directories = self.directories.iter();
+        directories.find(|it| *it.1 == DirectoryState::Assigned(slot)).map(|it| it.0.clone())
+    }
+
+    fn finish_start(&mut self, slot: Slot, result: Result<(), ShardError>) {
+        let Some(path) = self.find_path(slot) else { return };
+        self.unsettled_paths.remove(&path);
+        let Err(error) = result else { return drop(self.errors.remove(&path)) };
+        self.shards.stop_shard(slot);
+        // The next read comes after a pause.
+        self.directories.insert(path.clone(), DirectoryState::Unreadable);
+        match self.on_start.take_if(|_| self.directories.len() == 1) {
+            Some(on_start) => on_start(Err(error)),
+            None => self.record_error(&path, format!("{:#}", anyhow::Error::from_boxed(error))),
+        }
+    }
+
+    fn record_error(&mut self, path: &Path, error: String) {
+        if self.errors.get(path) != Some(&error) {
+            tracing::error!(error, "cannot open a disk; retrying");
+        }
+        self.errors.insert(path.into(), error);
+    }
+
+    fn start_reads(&mut self) {
+        for (path, state) in &self.directories {
+            if !matches!(state, DirectoryState::Assigned(_)) && !self.reading_paths.contains(path) {
+                let own_path = path.clone();
+                let read_label = move || {
+                    let result = DirectoryContent::read(&own_path);
+                    Event::Read(own_path, result)
+                };
+                if self.spawn_task(read_label).is_ok() {
+                    self.reading_paths.insert(path.clone());
+                }
+            }
+        }
+    }
+
+    fn spawn_task(&self, task: impl FnOnce() -> Event + Send + 'static) -> io::Result<()> {
+        let sender = self.sender.clone();
+        thread::Builder::new().name("disk-task".into()).spawn(move || _ = sender.send(task())).map(drop)
+    }
+
+    /// Starts a shard for each directory whose slot is known. Each other one keeps an entry, so that the
+    /// gateway knows that it may hold replicas.
+    fn assign_slots(&mut self) {
+        let paths = Vec::from_iter(self.directories.keys().cloned());
+        // A directory that takes its slot can leave an earlier one without an entry.
+        for path in paths.iter().chain(&paths) {
+            self.set.table.reserve_slot(path);
+            let DirectoryState::Read(content) = &self.directories[path] else { continue };
+            let is_unused = *content == DirectoryContent::Unused;
+            let result = match self.set.table.choose_slot(&self.set.identity.name, path, &self.directories) {
+                // The slot stays free for a disk that is mounted at another path.
+                _ if is_unused && !self.set.may_format && paths.len() > 1 => {
+                    Err(super::disk::describe_unformatted(path))
+                }
+                Ok(Some(slot)) => self.start_shard(slot, path).map_err(|it| it.to_string()),
+                result => result.map(drop),
+            };
+            if let Err(error) = result {
+                self.unsettled_paths.remove(path);
+                self.record_error(path, error);
+            }
+        }
+    }
+
+    fn start_shard(&mut self, slot: Slot, path: &Path) -> io::Result<()> {
+        let DiskSet { config, identity, may_format, paths, .. } = &self.set;
+        let start_count = paths.iter().any(|it| it == path).then_some(paths.len());
+        let (error_sender, start_sender) = (self.sender.clone(), self.sender.clone());
+        let opener = DataDirectory {
+            config: config.for_disk(path, start_count),
+            identity: identity.clone(),
+            slot,
+            may_format: *may_format,
+            on_failure: std::sync::Arc::new(move |it| _ = error_sender.try_send(Event::Unavailable(slot, it))),
+        };
+        let marker = MarkerOptions {
+            directory: config.state_directory.join(&identity.name),
+            wal_path: path.join(qvol_storage::MAPPED_DIRECTORY).join("wal"),
+            runtime_directory: config.get_runtime_marker_directory(identity.cluster, &identity.name),
+        };
+        let on_start = move |result| _ = start_sender.send(Event::Started(slot, result));
+        self.shards.start_shard(slot, opener, Some(marker), on_start)?;
+        self.set.table.assign_slot(slot, path);
+        self.directories.insert(path.into(), DirectoryState::Assigned(slot));
+        Ok(())
+    }
+
+    fn publish_disks(&self) {
+        let infos = self.set.table.entries.iter().map(|(slot, entry)| {
+            let path = entry.path.display();
+            let error = match self.directories.get(&entry.path) {
+                None => Some(format!("the config no longer names {path}; add it again, or remove the disk")),
+                Some(DirectoryState::Assigned(other)) if other != slot => {
+                    Some(format!("{path} now holds disk {other}; mount this disk, or remove it"))
+                }
+                Some(_) => self.errors.get(&entry.path).cloned(),
+            };
+            (*slot, DiskInfo { path: path.to_string(), mode: entry.mode, error })
+        });
+        self.shards.set_disks(infos.collect());
+    }
+
+    fn save_table(&mut self) -> anyhow::Result<()> {
+        let table = self.set.table.without_provisional_entries();
+        if self.saved_table.as_ref() != Some(&table) && !table.entries.is_empty() {
+            let path = get_table_path(&self.set.config, &self.set.identity);
+            // A failed write may have replaced the file.
+            self.saved_table = None;
+            files::write_atomically(&path, &serde_json::to_string_pretty(&table)?, files::PUBLIC_MODE)?;
+            self.saved_table = Some(table);
+        }
+        Ok(())
+    }
+}

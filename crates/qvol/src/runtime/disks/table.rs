@@ -1,0 +1,240 @@
+//! A host's record of its disks, and the rule that gives each directory its slot. No disk I/O.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use qvol_core::{DiskMode, Slot};
+use serde::{Deserialize, Serialize};
+
+use super::label::DirectoryContent;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskEntry {
+    /// Where the disk was last found.
+    pub path: PathBuf,
+    pub mode: DiskMode,
+    /// The entry only stands for a directory that has no slot yet, and is not saved.
+    #[serde(skip)]
+    pub is_provisional: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskTable {
+    pub entries: BTreeMap<Slot, DiskEntry>,
+    /// The directories from `qvol disk add`, each with the id of its request.
+    pub added_paths: BTreeMap<PathBuf, u64>,
+}
+
+/// What is known of one of the host's directories.
+#[derive(Clone, Debug, PartialEq)]
+pub enum DirectoryState {
+    Reading,
+    /// The read has failed or hangs.
+    Unreadable,
+    Read(DirectoryContent),
+    /// A shard has it.
+    Assigned(Slot),
+}
+
+pub type Directories = BTreeMap<PathBuf, DirectoryState>;
+
+impl DiskTable {
+    /// Returns the directories to open at a start, and gives each an entry.
+    pub fn list_start_paths(&mut self, configured_paths: &[PathBuf]) -> Vec<PathBuf> {
+        let mut paths = Vec::new();
+        for path in configured_paths.iter().chain(self.added_paths.keys()) {
+            let is_removed =
+                self.find_slot(path).is_none() && self.entries.values().any(|it| it.path == *path);
+            if is_removed {
+                tracing::warn!(path = %path.display(), "ignoring a disk that was removed; delete it from the config");
+            } else if !paths.contains(path) {
+                paths.push(path.clone());
+            }
+        }
+        for path in &paths {
+            // A new path in place of another is a moved or replaced disk.
+            if self.find_slot(path).is_none()
+                && let Some(entry) = (self.entries.values_mut())
+                    .find(|it| it.mode != DiskMode::Removed && !paths.contains(&it.path))
+            {
+                entry.path.clone_from(path);
+            }
+            self.reserve_slot(path);
+        }
+        paths
+    }
+
+    /// Returns the slot of the disk that was last found at `path`, unless that is removed.
+    pub fn find_slot(&self, path: &Path) -> Option<Slot> {
+        let mut entries = self.entries.iter();
+        entries.find(|(_, it)| it.path == path && it.mode != DiskMode::Removed).map(|it| *it.0)
+    }
+
+    /// Returns the slot of `path`, which gets a provisional one if need be. `None` if all are used up.
+    pub fn reserve_slot(&mut self, path: &Path) -> Option<Slot> {
+        self.find_slot(path).or_else(|| {
+            let slot = (0..=u8::MAX).map(Slot).find(|slot| !self.entries.contains_key(slot))?;
+            let entry = DiskEntry { path: path.into(), mode: DiskMode::Active, is_provisional: true };
+            self.entries.insert(slot, entry);
+            Some(slot)
+        })
+    }
+
+    /// Records that the disk of `slot` is at `path`.
+    pub fn assign_slot(&mut self, slot: Slot, path: &Path) {
+        let mode = self.entries.get(&slot).map(|entry| entry.mode).unwrap_or_default();
+        self.entries.retain(|_, entry| !(entry.is_provisional && entry.path == path));
+        self.entries.insert(slot, DiskEntry { path: path.into(), mode, is_provisional: false });
+    }
+
+    pub fn without_provisional_entries(&self) -> Self {
+        let mut table = self.clone();
+        table.entries.retain(|_, entry| !entry.is_provisional);
+        table
+    }
+
+    /// Returns the slot whose replicas the directory at `path` holds.
+    fn find_claim(&self, path: &Path, state: &DirectoryState) -> Option<Slot> {
+        match state {
+            DirectoryState::Assigned(slot) => Some(*slot),
+            DirectoryState::Read(DirectoryContent::Unlabeled) => {
+                let slot = self.find_slot(path).filter(|slot| !self.entries[slot].is_provisional);
+                Some(slot.unwrap_or_default())
+            }
+            DirectoryState::Read(content) => content.get_slot(),
+            DirectoryState::Reading | DirectoryState::Unreadable => None,
+        }
+    }
+
+    /// Returns the slot in which `host` opens `path`, or why it must not. `None` means that this
+    /// depends on a directory that is still being read.
+    pub fn choose_slot(
+        &self,
+        host: &str,
+        path: &Path,
+        directories: &Directories,
+    ) -> Result<Option<Slot>, String> {
+        let (state, name) = (&directories[path], path.display());
+        let others = || directories.iter().filter(|(other, _)| *other != path);
+        let list_claims = |slot| others().filter(move |it| self.find_claim(it.0, it.1) == Some(slot));
+        let Some(slot) = self.find_claim(path, state) else {
+            // A new disk replaces the one that was here, unless that has only moved.
+            let is_reading = others().any(|(_, state)| *state == DirectoryState::Reading);
+            let slot = self.find_slot(path).ok_or("the host has used all 256 slots")?;
+            return Ok(Some(slot).filter(|_| !is_reading && list_claims(slot).next().is_none()));
+        };
+        let entry = self.entries.get(&slot);
+        if let DirectoryState::Read(DirectoryContent::Labeled(label)) = state
+            && label.host != host
+            && self.find_slot(path) != Some(slot)
+        {
+            return Err(format!("{name} holds disk {slot} of host {}; return it there", label.host));
+        }
+        if entry.is_some_and(|entry| entry.mode == DiskMode::Removed) {
+            return Err(format!("{name} holds disk {slot}, which was removed; empty it before its next use"));
+        }
+        let is_last_path = |other: &Path| entry.is_some_and(|entry| entry.path == other);
+        let is_preferred = |(other, state): &(&PathBuf, &DirectoryState)| {
+            is_last_path(other) || matches!(state, DirectoryState::Assigned(_))
+        };
+        if let Some((other, _)) = list_claims(slot).find(is_preferred) {
+            return Err(format!(
+                "{name} is the same directory as disk {slot} at {}, or a copy of it; list only one of them",
+                other.display()
+            ));
+        }
+        let is_awaited = others().any(|it| is_last_path(it.0) && *it.1 == DirectoryState::Reading);
+        Ok(Some(slot).filter(|_| !is_awaited))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::label::Label, *};
+
+    fn build_state(host: &str, slot: Option<u8>) -> DirectoryState {
+        let label = Label { host: host.into(), slot: slot.map(Slot) };
+        DirectoryState::Read(DirectoryContent::Labeled(label))
+    }
+
+    /// Starts the host "own" on `states`, and returns the slot or the error of each directory.
+    fn start_host(table: &mut DiskTable, states: &[(&str, DirectoryState)]) -> Vec<String> {
+        *table = table.without_provisional_entries();
+        let paths = Vec::from_iter(states.iter().map(|(path, _)| PathBuf::from(path)));
+        table.list_start_paths(&paths);
+        let mut directories = Directories::from_iter(states.iter().map(|it| (it.0.into(), it.1.clone())));
+        let mut outcomes = vec!["waits".to_owned(); paths.len()];
+        for (index, path) in paths.iter().enumerate().chain(paths.iter().enumerate()) {
+            if !matches!(directories[path], DirectoryState::Read(_)) {
+                continue;
+            }
+            table.reserve_slot(path);
+            match table.choose_slot("own", path, &directories) {
+                Ok(Some(slot)) => {
+                    table.assign_slot(slot, path);
+                    directories.insert(path.clone(), DirectoryState::Assigned(slot));
+                    outcomes[index] = slot.to_string();
+                }
+                Ok(None) => {}
+                Err(error) => outcomes[index] = error,
+            }
+        }
+        outcomes
+    }
+
+    fn create_table() -> DiskTable {
+        let mut table = DiskTable::default();
+        let states = ["a", "b"].map(|path| (path, build_state("own", None)));
+        assert_eq!(start_host(&mut table, &states), ["0", "1"]);
+        table
+    }
+
+    #[test]
+    fn disks_keep_their_slots_if_reordered_swapped_or_moved_with_or_without_the_table() {
+        for paths in [["b", "a"], ["a", "b"], ["c", "a"], ["d", "c"]] {
+            for mut table in [create_table(), DiskTable::default()] {
+                let states = [(paths[0], build_state("own", Some(1))), (paths[1], build_state("own", Some(0)))];
+                assert_eq!(start_host(&mut table, &states), ["1", "0"]);
+                assert_eq!(table.entries.len(), 2, "{table:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn directory_of_an_earlier_release_has_slot_0_at_any_position() {
+        let old = DirectoryState::Read(DirectoryContent::Unlabeled);
+        let states = [("new", build_state("own", None)), ("old", old)];
+        assert_eq!(start_host(&mut DiskTable::default(), &states), ["1", "0"]);
+    }
+
+    #[test]
+    fn new_disk_takes_the_slot_of_its_path_unless_that_disk_has_moved() {
+        let states = [("a", build_state("own", None)), ("b", build_state("own", Some(1)))];
+        assert_eq!(start_host(&mut create_table(), &states), ["0", "1"]);
+        let states = [("a", build_state("own", None)), ("b", build_state("own", Some(0)))];
+        assert_eq!(start_host(&mut create_table(), &states), ["2", "0"]);
+    }
+
+    #[test]
+    fn copy_yields_to_the_original() {
+        let copy = ("c", build_state("own", Some(1)));
+        let outcomes = start_host(&mut create_table(), &[copy.clone(), ("b", copy.1.clone())]);
+        assert!(outcomes[0].contains("same directory as disk 1 at b"), "{outcomes:?}");
+        assert_eq!(outcomes[1], "1");
+        let states = [copy, ("b", DirectoryState::Reading)];
+        assert_eq!(start_host(&mut create_table(), &states), ["waits", "waits"]);
+    }
+
+    #[test]
+    fn removed_disk_and_misplaced_disk_of_another_host_are_refused() {
+        let mut table = create_table();
+        table.entries.get_mut(&Slot(1)).unwrap().mode = DiskMode::Removed;
+        assert_eq!(table.clone().list_start_paths(&["a".into(), "b".into()]), [Path::new("a")]);
+        let states = [("a", build_state("other", Some(3))), ("c", build_state("own", Some(1)))];
+        let outcomes = start_host(&mut table, &states);
+        assert!(outcomes[0].contains("disk 3 of host other"), "{outcomes:?}");
+        assert!(outcomes[1].contains("was removed"), "{outcomes:?}");
+    }
+}

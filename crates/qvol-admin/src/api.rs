@@ -73,6 +73,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(declare_copy_exact))
         .routes(routes!(check_stop))
         .routes(routes!(set_resync_limits))
+        .merge(disks::build_router())
         .split_for_parts();
     add_error_responses(&mut document);
     let full =
@@ -133,7 +134,7 @@ fn add_error_responses(document: &mut openapi::OpenApi) {
 }
 
 /// A JSON request body whose rejection is an [`ApiError`].
-struct Body<T>(T);
+pub(crate) struct Body<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = ApiError;
@@ -202,8 +203,8 @@ struct SourceQuery {
 }
 
 #[derive(Deserialize, IntoParams)]
-struct Name {
-    name: String,
+pub(crate) struct Name {
+    pub name: String,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Name {

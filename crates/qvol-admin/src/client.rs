@@ -226,6 +226,28 @@ impl Client {
         self.send(method, &format_path("hosts", host, "/drain")?, None::<()>)
     }
 
+    pub fn list_disks(&self) -> ApiResult<Vec<HostDiskReport>> {
+        self.get("/v1/disks")
+    }
+
+    /// Returns the new disk's slot.
+    pub fn add_disk(&self, host: &str, request: &AddDiskRequest) -> ApiResult<u8> {
+        self.send(Method::POST, &format_path("hosts", host, "/disks")?, Some(request))
+    }
+
+    pub fn set_disk_draining(&self, host: &str, slot: u8, is_draining: bool) -> ApiResult<()> {
+        let method = if is_draining { Method::PUT } else { Method::DELETE };
+        self.send(method, &format_path("hosts", host, &format!("/disks/{slot}/drain"))?, None::<()>)
+    }
+
+    pub fn remove_disk(&self, host: &str, slot: u8) -> ApiResult<()> {
+        self.send(
+            Method::DELETE,
+            &format_path("hosts", host, &format!("/disks/{slot}"))?,
+            None::<()>,
+        )
+    }
+
     pub fn declare_copy_exact(&self, host: &str, request: ExactCopyRequest) -> ApiResult<()> {
         self.send(Method::POST, &format_path("hosts", host, "/exact-copy")?, Some(request))
     }

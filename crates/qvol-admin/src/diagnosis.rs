@@ -7,8 +7,8 @@ use std::{
 };
 
 use qvol_core::{
-    CertificateExpiry, ClosedListener, HostStatus, Incident, IncidentKind, MarkerState,
-    REPLICA_COUNT, ReplicaCondition, ShardState, VolumeState,
+    CertificateExpiry, ClosedListener, HostStatus, Incident, IncidentKind, REPLICA_COUNT,
+    ReplicaCondition, VolumeState,
 };
 
 use crate::{paths::PathFaults, survey::Survey, *};
@@ -59,6 +59,7 @@ pub fn build_status(
     problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));
     problems.extend(split_groups::list_split_volumes(survey).into_iter().map(diagnose_split));
     problems.extend(PathFaults::new(survey).diagnose(survey));
+    problems.extend(survey.list_disks(&volumes).iter().filter_map(disks::diagnose_drain));
     problems.extend(diagnose_duplicates(survey));
     problems.extend(diagnose_suspension(survey));
     problems.extend(diagnose_store(&store));
@@ -106,9 +107,8 @@ impl Problem {
             | LeftoverVolume | VolumeDegraded | NodeIsolated | DiskSpaceLow
             | CertificateExpiring | ClockWrong | MajorityInOneRack | MigrationBlocked
             | UntaggedWriter => Severity::Warning,
-            VolumeRebuilding | HostDraining | EmptyHostUnreachable | MigrationDeclared => {
-                Severity::Info
-            }
+            VolumeRebuilding | HostDraining | DiskDraining | EmptyHostUnreachable
+            | MigrationDeclared => Severity::Info,
         };
         Self { severity, kind, subject, age_seconds: None, cause, action }
     }
@@ -385,20 +385,7 @@ fn diagnose_node(status: &HostStatus) -> Vec<Problem> {
             .into_iter()
             .map(|(kind, cause, action)| Problem::new(kind, format!("host {node}"), cause, action))
             .collect();
-    for (slot, state) in &status.shards {
-        let cause = match state {
-            ShardState::Running => continue,
-            ShardState::Opening => "is not open yet",
-            ShardState::Hung if status.marker == MarkerState::Unwritable => continue,
-            ShardState::Hung => "hangs or has failed",
-        };
-        problems.push(Problem::new(
-            ProblemKind::DiskUnavailable,
-            format!("host {node}"),
-            format!("its disk {slot} {cause}, so the replicas there do not answer"),
-            "if this lasts, see its log and the kernel's, and repair or replace the disk".into(),
-        ));
-    }
+    problems.extend(disks::diagnose_disks(status));
     for ClosedListener { setting, error } in &status.closed_listeners {
         problems.push(Problem::new(
             ProblemKind::ListenerClosed,

@@ -52,7 +52,11 @@ pub async fn declare_copy_exact(
 ) -> ApiResult<()> {
     let node = find_host(&cluster.get_catalog().await?, name)?;
     tracing::info!(host = name, "admin request: declare the copy exact");
-    let call = HostCall::DeclareCopyExact { boot_number: request.boot_number };
+    let ExactCopyRequest { boot_number, slot } = request;
+    let call = match slot {
+        Some(slot) => HostCall::DeclareDiskExact { slot: qvol_core::Slot(slot), boot_number },
+        None => HostCall::DeclareCopyExact { boot_number },
+    };
     let result = cluster.call(Call::Host(node, call), BROADCAST_TIMEOUT).await;
     result.map(drop).map_err(|error| ApiError::from_call(&format!("change {name}"), &error))
 }

@@ -71,8 +71,16 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
     }
     let mut remaining =
         BTreeSet::from_iter(affected.iter().flat_map(|it| &it.location.nodes).copied());
-    remaining.retain(|node| !nodes.contains(node) && survey.has_listed_replicas(*node));
-    let syncs = Vec::from_iter(remaining.into_iter().map(|node| (node, HostCall::SyncDisks)));
+    remaining.retain(|node| !nodes.contains(node));
+    // The replicas of a disk that does not run count as unreachable anyway.
+    let syncs = Vec::from_iter(remaining.into_iter().filter_map(|node| {
+        let host = survey.answers.get(&node)?;
+        let slots = Vec::from_iter(host.list_running_slots());
+        match host.has_all_disks() {
+            true => Some((node, HostCall::SyncDisks)),
+            false => (!slots.is_empty()).then_some((node, HostCall::SyncSlots(slots))),
+        }
+    }));
     let failed_syncs = cluster.broadcast(&survey, syncs.into_iter()).await.failed;
     let blockers = Vec::from_iter(
         affected.iter().filter_map(|it| find_blocker(it, &nodes, &paths, &failed_syncs)),

@@ -64,6 +64,7 @@ impl Collector for Snapshot {
             host.volumes.retain(|status| status.is_counted_by(id));
             let host = &host;
             write_host(&mut writer, host)?;
+            write_disks(&mut writer, host)?;
             write_volumes(&mut writer, host, &self.catalog)?;
             writer.write_gauges(
                 "volume_without_voters",
@@ -241,6 +242,22 @@ fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
         ("import_remaining_bytes", "Data that is still in an earlier release's files.", list_imports().map(|it| it.remaining_bytes).sum()),
     ];
     gauges.into_iter().try_for_each(|(name, help, value)| writer.write_gauge(name, help, value))
+}
+
+#[rustfmt::skip]
+fn write_disks(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
+    let disks = Vec::from_iter(host.disks.iter().map(|(slot, disk)| {
+        (slot.to_string(), host.list_running_slots().any(|it| it == *slot), disk)
+    }));
+    let mut write_gauges = |name, help, get_value: fn(bool, &qvol_core::DiskStatus) -> u64| {
+        let series = disks.iter().map(|(slot, is_up, disk)| (&**slot, get_value(*is_up, disk) as f64));
+        writer.write_gauges(name, help, "slot", series)
+    };
+    write_gauges("slot_up", "1 if the disk is open and does not hang.", |is_up, _| is_up.into())?;
+    write_gauges("slot_draining", "1 if the disk is draining.", |_, disk| (disk.info.mode == qvol_core::DiskMode::Draining).into())?;
+    write_gauges("slot_replicas", "Replicas on the disk.", |_, disk| disk.replica_count as u64)?;
+    write_gauges("slot_capacity_bytes", "Size of the disk's file system.", |_, disk| disk.space.capacity_bytes)?;
+    write_gauges("slot_free_bytes", "Free space for replicas on the disk.", |_, disk| disk.space.free_bytes)
 }
 
 fn write_volumes(

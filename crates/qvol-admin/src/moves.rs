@@ -37,7 +37,10 @@ pub async fn try_answering_targets(
     let racks =
         Vec::from_iter(staying.filter_map(|node| Some(&*survey.catalog.hosts.get(node)?.rack)));
     let usable = survey.answers.iter().filter(|(node, it)| {
-        !members.contains(node) && it.has_all_disks() && !it.host.is_draining && !it.space.is_full
+        !members.contains(node)
+            && (it.has_all_disks() || it.get_usable_bytes() > 0)
+            && !it.host.is_draining
+            && !it.space.is_full
     });
     let mut candidates = Vec::from_iter(usable.map(|(&node, it)| PlacementCandidate {
         node,

@@ -133,6 +133,9 @@ pub struct DiskReport {
 pub struct ExactCopyRequest {
     /// From the host's `disk`. The request is refused if the node has restarted since.
     pub boot_number: u64,
+    /// Required on a host with several disks. `boot_number` is then that of the disk in `/v1/disks`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slot: Option<u8>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -251,6 +254,9 @@ pub enum ReplicaFault {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ReplicaReport {
     pub node: String,
+    /// The disk on that host. Null if no node that holds the volume answered.
+    #[serde(default)]
+    pub slot: Option<u8>,
     pub role: ReplicaRole,
     pub state: ReplicaState,
     pub fault: Option<ReplicaFault>,
@@ -346,6 +352,7 @@ pub enum ProblemKind {
     VolumeRebuilding,
     MigrationDeclared,
     HostDraining,
+    DiskDraining,
     EmptyHostUnreachable,
 }
 

@@ -284,6 +284,7 @@ impl Survey {
         };
         ReplicaReport {
             node: self.get_name(member.node),
+            slot: Some(member.slot.0),
             role: if is_voter { ReplicaRole::Voter } else { ReplicaRole::Learner },
             state,
             fault,
@@ -303,6 +304,7 @@ impl Survey {
     pub(crate) fn describe_unknown(&self, name: &str, location: &VolumeLocation) -> SurveyedVolume {
         let replicas = location.nodes.iter().map(|node| ReplicaReport {
             node: self.get_name(*node),
+            slot: None,
             role: ReplicaRole::Voter,
             state: ReplicaState::Unreachable,
             fault: self.has_listed_replicas(*node).then_some(ReplicaFault::Lost),

@@ -13,7 +13,10 @@ use std::{
 };
 
 use mio::{Interest, Token, Waker, unix::SourceFd};
-use qvol_core::{CallResult, DiskInfo, DiskMode, DiskRequest, Gateway, DiskEvidence, Settings, Shard, ShardOptions, Slot, Storage};
+use qvol_core::{
+    CallResult, DiskEvidence, DiskInfo, DiskMode, DiskRequest, Gateway, Settings, Shard,
+    ShardOptions, Slot, Storage,
+};
 use qvol_transport::{LinkMetrics, Links, Router};
 
 use crate::{
@@ -82,7 +85,13 @@ struct ShardThread {
 
 impl Shards {
     pub(crate) fn new(router: Arc<Router>, settings: Settings, gateway: Handle) -> Self {
-        Self(Arc::new(Shared { router, settings, gateway, threads: Mutex::default(), exchange: Mutex::default() }))
+        Self(Arc::new(Shared {
+            router,
+            settings,
+            gateway,
+            threads: Mutex::default(),
+            exchange: Mutex::default(),
+        }))
     }
 
     /// Returns at once. The new thread calls `on_start` when the shard serves, or with the reason why

@@ -37,6 +37,8 @@ enum Command {
     Volume(commands::volume::VolumeArgs),
     /// List and maintain hosts
     Host(commands::host::HostArgs),
+    /// List, add, drain and remove the disks of hosts
+    Disk(commands::disk::DiskArgs),
     /// Run this host's node
     Node(commands::node::NodeArgs),
     /// Run an NBD frontend whose clients outlive the failure of any node
@@ -49,12 +51,12 @@ enum Command {
     Invite(commands::join::InviteArgs),
     /// Install the invitation on standard input; the first time, also format the data directory
     Join(commands::join::JoinArgs),
-    /// Format this host's data directory if it is empty, such as after a disk was replaced
-    Format(commands::format::FormatArgs),
+    /// Format this host's data directories if they are empty, such as after a disk was replaced
+    Format(commands::format::FormatCommand),
     /// Protect this host's data files from `rm` and `mv`, as qvol-pin.service does; needs root
     Pin(commands::pin::PinArgs),
     /// Allow this host's data files to be moved or deleted; needs root, and a stopped node
-    Unpin(commands::pin::PinArgs),
+    Unpin(commands::pin::UnpinArgs),
     /// Issue client certificates and rotate the CA
     #[command(subcommand)]
     Cert(commands::cert::CertCommand),
@@ -82,6 +84,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Top(arguments) => arguments.run(&load_config()?),
         Command::Volume(arguments) => arguments.run(&load_config()?),
         Command::Host(arguments) => arguments.run(&load_config()?),
+        Command::Disk(arguments) => arguments.run(&load_config()?),
         Command::Node(arguments) => arguments.run(&load_config()?),
         Command::Attach(arguments) => arguments.run(&load_config()?),
         Command::LibvirtHook(arguments) => arguments.run(load_config),
@@ -89,8 +92,8 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Invite(arguments) => arguments.run(&load_config()?),
         Command::Join(arguments) => arguments.run(config_path),
         Command::Format(arguments) => arguments.run(&load_config()?),
-        Command::Pin(arguments) => arguments.pin_disk(&load_config()?),
-        Command::Unpin(arguments) => arguments.unpin_disk(&load_config()?),
+        Command::Pin(arguments) => arguments.pin_disks(&load_config()?),
+        Command::Unpin(arguments) => arguments.unpin_disks(&load_config()?),
         Command::Cert(command) => command.run(&load_config()?),
         Command::Config(arguments) => arguments.run(&load_config()?),
         Command::Demo(arguments) => arguments.run(),

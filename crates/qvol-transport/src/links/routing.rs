@@ -54,7 +54,15 @@ impl Mail {
 
 /// From this size on, a message between shards in different slots gets a link of its own. Only a running
 /// resync sends such messages, and the gateway's thread would otherwise have to decrypt them.
-const MIN_DIRECT_MESSAGE_BYTES: usize = 256 << 10;
+const MIN_DIRECT_MESSAGE_BYTES: usize = 128 << 10;
+
+/// Returns the thread whose link receives `message`. A gateway passes on the small messages between
+/// different slots, or scrubs would link every disk of a host to every disk of its peer.
+fn find_receiver(from: Part, to: Part, message: &Message) -> Part {
+    let is_relayed = matches!((from, to), (Part::Shard(from), Part::Shard(to)) if from != to)
+        && message.estimate_bytes() < MIN_DIRECT_MESSAGE_BYTES;
+    if is_relayed { Part::Gateway } else { to }
+}
 
 /// Returns the local owner and the key of the link for messages between `local` and `peer`.
 fn find_link(local: Part, peer: Endpoint, channel: Channel) -> (Part, LinkKey) {
@@ -89,11 +97,8 @@ impl Links {
     }
 
     fn send_envelope(&mut self, node: NodeId, envelope: Envelope) {
-        let peer = Endpoint { node, part: envelope.to };
-        // Otherwise scrubs and small resyncs would link every disk of a host to every disk of its peer.
-        let is_via_gateway = matches!((envelope.from, envelope.to), (Part::Shard(from), Part::Shard(to)) if from != to)
-            && envelope.message.estimate_bytes() < MIN_DIRECT_MESSAGE_BYTES;
-        let peer = if is_via_gateway { node.into() } else { peer };
+        let peer =
+            Endpoint { node, part: find_receiver(envelope.from, envelope.to, &envelope.message) };
         let (owner, key) = find_link(envelope.from, peer, envelope.message.get_channel());
         let is_up = |link: &mut Link| link.sender.is_some();
         if owner == self.part
@@ -155,7 +160,8 @@ impl Links {
         }
         // A message on another link than its own means that the peer cannot dial that one.
         let from = Endpoint { node, part: from };
-        let (owner, key) = find_link(to, from, message.get_channel());
+        let (owner, key) =
+            find_link(find_receiver(from.part, to, &message), from, message.get_channel());
         if owner != self.part {
             self.post_mail(owner, Mail::DialBack(key));
         } else if self.connections[index].link.is_some_and(|link| link != key) {

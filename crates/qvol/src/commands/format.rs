@@ -1,6 +1,6 @@
 //! `qvol format`: prepares a new or wiped disk, which a node never does by itself.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use qvol_transport::credentials::Role;
@@ -18,19 +18,33 @@ pub struct FormatArgs {
     plain_directory: bool,
 }
 
-impl FormatArgs {
+#[derive(clap::Args)]
+pub struct FormatCommand {
+    /// Only this data directory, so that the node can keep serving the others
+    #[arg(value_name = "DIR")]
+    directory: Option<PathBuf>,
+    #[command(flatten)]
+    options: FormatArgs,
+}
+
+impl FormatCommand {
     pub fn run(self, config: &Config) -> anyhow::Result<()> {
         let identity = config.load_credentials(Role::Host)?.get_identity();
         let host = config.get_node(&identity.name);
-        self.check_mount(&host.data_directory)?;
-        disk::format_if_empty(host, &identity)?;
-        print_text(format!(
-            "{} is ready for the node {}.",
-            host.data_directory.display(),
-            identity.name
-        ))
+        let all_paths = host.list_data_directories();
+        let paths = match self.directory {
+            Some(directory) => vec![std::path::absolute(directory)?],
+            None => all_paths.clone(),
+        };
+        paths.iter().try_for_each(|path| self.options.check_mount(path))?;
+        paths.iter().try_for_each(|path| {
+            disk::format_if_empty(&host.for_disk(path, Some(all_paths.len())), &identity)?;
+            print_text(format!("{} is ready for the node {}.", path.display(), identity.name))
+        })
     }
+}
 
+impl FormatArgs {
     /// The check of a host's first format. A `data_directory` that the operator has just chosen may
     /// be a plain directory, unless /etc/fstab has a disk for it.
     pub fn check_first_mount(&self, directory: &Path) -> anyhow::Result<()> {

@@ -40,7 +40,12 @@ enum HostCommand {
     ///
     /// Only for a copy that began after the node had stopped, and after which the original was never
     /// used. Declaring an older backup exact loses acknowledged writes.
-    DeclareExact { name: String },
+    DeclareExact {
+        name: String,
+        /// The disk, if several of the host's were copied
+        #[arg(long)]
+        slot: Option<u8>,
+    },
     /// Exit with 0 if every volume keeps a majority of complete replicas without these hosts
     #[command(arg_required_else_help = true)]
     OkToStop(Selection),
@@ -107,19 +112,13 @@ impl HostArgs {
                 };
                 output.print_report(&host, |_| format!("{name} {effect}"))
             }
-            HostCommand::DeclareExact { name } => {
+            HostCommand::DeclareExact { name, slot } => {
                 let host = find_host(&client.list_hosts()?, &name)?;
-                let disk =
-                    host.disk.with_context(|| format!("{name} does not answer; start its node"))?;
-                ensure!(
-                    disk.copied_replica_count > 0,
-                    "no replica on {name} waits for this; a disk that is known to lack writes cannot \
-                     be declared exact, see `qvol status`"
-                );
-                client.declare_copy_exact(
-                    &name,
-                    ExactCopyRequest { boot_number: disk.boot_number },
-                )?;
+                ensure!(host.disk.is_some(), "{name} does not answer; start its node");
+                let disk = super::disk::find_copied_disk(&client, &name, slot)?;
+                let request =
+                    ExactCopyRequest { boot_number: disk.boot_number, slot: Some(disk.slot) };
+                client.declare_copy_exact(&name, request)?;
                 output.print_report(&find_host(&client.list_hosts()?, &name)?, |_| {
                     format!("{} replicas on {name} vote again", disk.copied_replica_count)
                 })

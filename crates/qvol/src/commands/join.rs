@@ -145,8 +145,11 @@ impl JoinArgs {
             );
         } else {
             let host = config.get_node(&identity.name);
-            self.format.check_first_mount(&host.data_directory)?;
-            disk::format_if_empty(host, &identity)?;
+            let paths = host.list_data_directories();
+            paths.iter().try_for_each(|path| self.format.check_first_mount(path))?;
+            for path in &paths {
+                disk::format_if_empty(&host.for_disk(path, Some(paths.len())), &identity)?;
+            }
         }
 
         for (path, pem) in store_files {

@@ -6,6 +6,7 @@ pub mod cert;
 pub mod config;
 pub mod demo;
 pub mod dev;
+pub mod disk;
 pub mod format;
 pub mod host;
 pub mod init;

@@ -5,8 +5,8 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::Context;
 use qvol_admin::ServerOptions;
 use qvol_catalog::Catalog;
-use qvol_core::{HostInfo, Slot};
-use qvol_node::{CatalogHandle, Handle, Host, MarkerOptions, NbdOptions, Options, ShardError};
+use qvol_core::HostInfo;
+use qvol_node::{CatalogHandle, Handle, Host, NbdOptions, Options, ShardError};
 use qvol_transport::{
     LinkOptions,
     credentials::{Credentials, Identity, Role},
@@ -18,7 +18,8 @@ use crate::{
     runtime::{
         self, Supervisor,
         cache_directory::{load_machine_id, prepare_cache_directory},
-        disk::{self, DataDirectory},
+        disk,
+        disks::DiskSet,
         listeners::{NbdListeners, bind_optional_tcp, bind_tcp},
         logging,
         socket_closer::SocketCloser,
@@ -61,7 +62,8 @@ impl NodeArgs {
         })?;
         let nbd_listeners = NbdListeners::open(&host.nbd_socket)?;
         let nbd_address = host.nbd_listen.filter(|_| nbd_listeners.tcp.is_none());
-        let role = qvol_core::Role::Host(describe_host(&identity.name, host));
+        let disks = DiskSet::load(host, &identity, self.format_if_empty);
+        let role = qvol_core::Role::Host(describe_host(&identity.name, host, &disks));
         let cache_directory = prepare_cache_directory(host, &identity);
         let machine = load_machine_id(cache_directory.as_deref(), &host.nbd_socket);
         let options = Options {
@@ -94,14 +96,7 @@ impl NodeArgs {
                 gateway.request_shutdown();
             }
         };
-        let (cluster, may_format) = (identity.cluster, self.format_if_empty);
-        let directory = DataDirectory { config: host.clone(), cluster, may_format };
-        let marker = MarkerOptions {
-            directory: host.state_directory.join(&identity.name),
-            wal_path: host.data_directory.join(qvol_storage::MAPPED_DIRECTORY).join("wal"),
-            runtime_directory: host.get_runtime_marker_directory(cluster, &identity.name),
-        };
-        process.get_shards().start_shard(Slot::default(), directory, Some(marker), on_start)?;
+        disks.start(process.get_shards(), on_start)?;
 
         let client = Arc::new(node.clone());
         let store = config.store.to_catalog_config();
@@ -180,7 +175,7 @@ async fn report_readiness(shard_start: oneshot::Receiver<()>, identity: Identity
     runtime::notify_ready();
 }
 
-fn describe_host(name: &str, host: &NodeConfig) -> HostInfo {
+fn describe_host(name: &str, host: &NodeConfig, disks: &DiskSet) -> HostInfo {
     HostInfo {
         name: name.to_owned(),
         rack: host.rack.clone(),
@@ -189,7 +184,7 @@ fn describe_host(name: &str, host: &NodeConfig) -> HostInfo {
         nbd_socket: host.nbd_socket.to_str().map(String::from),
         nbd_address: host.get_nbd_address(name),
         is_draining: false,
-        disks: Default::default(),
+        disks: disks.list_modes(),
         version: 0,
     }
 }

@@ -1,6 +1,9 @@
 //! `qvol pin` and `qvol unpin`: whether the node's files can be deleted or moved.
 
-use std::path::PathBuf;
+use std::{
+    path::{Path, PathBuf},
+    thread,
+};
 
 use anyhow::{Context, ensure};
 use qvol_storage::{pin_files, unpin_files};
@@ -16,31 +19,62 @@ pub struct PinArgs {
     credentials: Option<PathBuf>,
 }
 
+#[derive(clap::Args)]
+pub struct UnpinArgs {
+    /// Only this data directory, such as that of a removed disk
+    #[arg(value_name = "DIR")]
+    directory: Option<PathBuf>,
+    #[command(flatten)]
+    host: PinArgs,
+}
+
 impl PinArgs {
-    pub fn pin_disk(self, config: &Config) -> anyhow::Result<()> {
-        let directory = self.find_data_directory(config)?;
-        let path = directory.display();
-        let is_pinned = pin_files(&directory).with_context(|| {
-            format!("cannot pin {path}, which takes root, and a file system such as XFS or ext4")
-        })?;
-        ensure!(is_pinned, "no node has opened {path} yet; check that its disk is mounted");
-        print_text(format!("{path} is pinned until `qvol unpin`."))
+    /// Trusts only the config, since the node's user can write the table of the added disks.
+    pub fn pin_disks(self, config: &Config) -> anyhow::Result<()> {
+        run_on_each(&self.list_data_directories(config)?, |directory| {
+            let path = directory.display();
+            let is_pinned = pin_files(directory).with_context(|| {
+                format!(
+                    "cannot pin {path}, which takes root, and a file system such as XFS or ext4"
+                )
+            })?;
+            ensure!(is_pinned, "no node has opened {path} yet; check that its disk is mounted");
+            print_text(format!("{path} is pinned until `qvol unpin`."))
+        })
     }
 
-    pub fn unpin_disk(self, config: &Config) -> anyhow::Result<()> {
-        let directory = self.find_data_directory(config)?;
-        unpin_files(&directory)?;
-        print_text(format!(
-            "{} can be moved or deleted until its node starts.",
-            directory.display()
-        ))
-    }
-
-    fn find_data_directory(&self, config: &Config) -> anyhow::Result<PathBuf> {
+    fn list_data_directories(&self, config: &Config) -> anyhow::Result<Vec<PathBuf>> {
         let credentials = match &self.credentials {
             Some(directory) => Credentials::load(directory)?,
             None => config.load_credentials(Role::Host)?,
         };
-        Ok(config.get_node(&credentials.get_identity().name).data_directory.clone())
+        Ok(config.get_node(&credentials.get_identity().name).list_data_directories())
     }
+}
+
+impl UnpinArgs {
+    pub fn unpin_disks(self, config: &Config) -> anyhow::Result<()> {
+        let directories = match self.directory {
+            Some(directory) => vec![directory],
+            None => self.host.list_data_directories(config)?,
+        };
+        run_on_each(&directories, |directory| {
+            unpin_files(directory)?;
+            print_text(format!(
+                "{} can be moved or deleted until its node starts.",
+                directory.display()
+            ))
+        })
+    }
+}
+
+/// Returns the first error. A disk that fails or hangs does not keep `action` from the others.
+fn run_on_each(
+    directories: &[PathBuf],
+    action: impl Fn(&Path) -> anyhow::Result<()> + Sync,
+) -> anyhow::Result<()> {
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(directories.iter().map(|it| scope.spawn(|| action(it))));
+        threads.into_iter().try_for_each(|it| it.join().expect("`action` does not panic"))
+    })
 }

@@ -159,7 +159,8 @@ impl NodeConfig {
         let mut config: Self = table.try_into()?;
         if has_list {
             let first = config.data_directories.first();
-            let first = first.context("`data_directories` is empty; list one directory for each disk")?;
+            let first =
+                first.context("`data_directories` is empty; list one directory for each disk")?;
             ensure!(
                 !has_single_directory || config.data_directories.contains(&config.data_directory),
                 "`data_directories` replaces `data_directory`; list {:?} there too, or delete that key",
@@ -181,8 +182,12 @@ impl NodeConfig {
         );
         for (index, path) in paths.iter().enumerate() {
             config.check_data_directory(path)?;
-            if let Some(other) = paths[..index].iter().find(|it| it.starts_with(path) || path.starts_with(it)) {
-                bail!("`data_directories` has {other:?} and {path:?}, which are the same or nested; list each disk once");
+            if let Some(other) =
+                paths[..index].iter().find(|it| it.starts_with(path) || path.starts_with(it))
+            {
+                bail!(
+                    "`data_directories` has {other:?} and {path:?}, which are the same or nested; list each disk once"
+                );
             }
         }
         Ok(config)
@@ -212,7 +217,8 @@ impl NodeConfig {
     /// Returns the settings of the disk at `path`. Each disk after the first adds a third to the host's
     /// memory. The `start_count` disks of the start share that equally, and a later one gets its third.
     pub fn for_disk(&self, path: &Path, start_count: Option<usize>) -> Self {
-        let (numerator, denominator) = start_count.map_or((1, 3), |it| (it as u64 + 2, 3 * it as u64));
+        let (numerator, denominator) =
+            start_count.map_or((1, 3), |it| (it as u64 + 2, 3 * it as u64));
         let scale_size = |Size(bytes)| match numerator == denominator {
             true => Size(bytes),
             false => Size(bytes / denominator * numerator / MIN_WAL_BYTES * MIN_WAL_BYTES),
@@ -258,7 +264,10 @@ impl NodeConfig {
             ("state_directory", &self.state_directory),
             ("runtime_directory", &self.runtime_directory),
             ("nbd_socket", &self.nbd_socket),
-        ].into_iter().chain(self.data_directories.iter().map(|path| ("data_directories", path))) {
+        ]
+        .into_iter()
+        .chain(self.data_directories.iter().map(|path| ("data_directories", path)))
+        {
             ensure!(!path.as_os_str().is_empty(), "`{key}` is empty; it must be a path");
             ensure!(
                 !path.starts_with("~"),

@@ -133,7 +133,11 @@ impl LocalCluster {
             );
             ensure!(
                 options.disk_count.is_none_or(|count| {
-                    existing.config.hosts.values().all(|it| it.list_data_directories().len() == count as usize)
+                    existing
+                        .config
+                        .hosts
+                        .values()
+                        .all(|it| it.list_data_directories().len() == count as usize)
                 }),
                 "the cluster in {} has another number of disks; omit --disks, and use `qvol disk add`",
                 directory.display()
@@ -233,7 +237,9 @@ impl LocalCluster {
     pub fn list_data_directories(&self, node_name: &str) -> Vec<PathBuf> {
         let host = self.config.get_node(node_name);
         match Credentials::load(&self.get_credentials_directory(node_name)) {
-            Ok(credentials) => DiskSet::load(host, &credentials.get_identity(), false).list_paths().into(),
+            Ok(credentials) => {
+                DiskSet::load(host, &credentials.get_identity(), false).list_paths().into()
+            }
             Err(_) => host.list_data_directories(),
         }
     }

@@ -3,48 +3,67 @@
 use std::{
     os::fd::{AsRawFd, RawFd},
     path::Path,
+    sync::Arc,
 };
 
 use anyhow::{Context, bail, ensure};
-use qvol_core::ClusterId;
+use qvol_core::{ClusterId, Slot};
 use qvol_node::{DiskOpenError, DiskOpener, FileCheck, FileState};
 use qvol_storage::{DiskError, FileDisk, MAPPED_DIRECTORY, MappedEngine, OpenError, unpin_files};
 use qvol_transport::{credentials::Identity, durable_files};
 use rustix::io::Errno;
 
-use super::mounts;
+use super::{
+    disks::label::{DirectoryContent, Label},
+    mounts,
+};
 use crate::{config::NodeConfig, files};
 
 /// Names the cluster whose replicas the directory holds.
 pub const CLUSTER_FILE: &str = "cluster-id";
 
+#[derive(Clone)]
 pub struct DataDirectory {
+    /// From [`NodeConfig::for_disk`].
     pub config: NodeConfig,
-    pub cluster: ClusterId,
+    pub identity: Identity,
+    pub slot: Slot,
     pub may_format: bool,
+    /// Gets the error of each attempt that will be repeated.
+    pub on_failure: Arc<dyn Fn(String) + Send + Sync>,
 }
 
-impl DataDirectory {
-    /// Asks for the mounts of pid 1, since a new mount may not reach the service's namespace. The node
-    /// then refuses the empty directory, and its restart finds the disk.
-    fn is_unmounted(&self) -> bool {
-        let directory = &self.config.data_directory;
-        !directory.join(CLUSTER_FILE).exists()
-            && mounts::lacks_disk(directory, "/proc/1/mounts").unwrap_or(false)
-    }
+/// Asks for the mounts of pid 1, since a new mount may not reach the service's namespace. The node
+/// then refuses the empty directory, and its restart finds the disk.
+pub fn lacks_mount(directory: &Path) -> bool {
+    !directory.join(CLUSTER_FILE).exists()
+        && mounts::lacks_disk(directory, "/proc/1/mounts").unwrap_or(false)
+}
+
+pub fn describe_unformatted(directory: &Path) -> String {
+    format!(
+        "the data directory {} is missing or not formatted; check that its disk is mounted, or, if \
+         the disk is new or was wiped, run `qvol format`",
+        directory.display()
+    )
 }
 
 impl DiskOpener for DataDirectory {
     type Storage = MappedEngine<FileDisk>;
 
     fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError> {
-        let engine =
-            open_storage(&self.config, self.cluster, self.may_format).map_err(|error| {
-                match error.downcast_ref().is_some_and(is_device_failure) || self.is_unmounted() {
-                    true => DiskOpenError::Unavailable(error.into()),
-                    false => DiskOpenError::Refused(error.into()),
+        let engine = open_storage(&self.config, &self.identity, Some(self.slot), self.may_format)
+            .map_err(|error| {
+            match error.downcast_ref().is_some_and(is_device_failure)
+                || lacks_mount(&self.config.data_directory)
+            {
+                true => {
+                    (self.on_failure)(format!("{error:#}"));
+                    DiskOpenError::Unavailable(error.into())
                 }
-            })?;
+                false => DiskOpenError::Refused(error.into()),
+            }
+        })?;
         let descriptor = engine.get_disk().as_raw_fd();
         Ok((engine, Some(descriptor)))
     }
@@ -94,10 +113,11 @@ pub fn read_cluster_id(data_directory: &Path) -> Result<Option<ClusterId>, OpenE
 /// Locks and recovers the data directory. With `may_format`, an empty one is formatted first.
 fn open_storage(
     config: &NodeConfig,
-    cluster: ClusterId,
+    identity: &Identity,
+    slot: Option<Slot>,
     may_format: bool,
 ) -> anyhow::Result<MappedEngine<FileDisk>> {
-    let directory = &config.data_directory;
+    let (directory, cluster) = (&config.data_directory, identity.cluster);
     let cluster_path = directory.join(CLUSTER_FILE);
     let recorded_cluster = read_cluster_id(directory)?;
     if let Some(recorded_cluster) = recorded_cluster {
@@ -115,14 +135,33 @@ fn open_storage(
             .with_context(|| format!("cannot create the data directory {}", directory.display()))?;
     }
     let disk = match FileDisk::open(directory, config.get_disk_options(may_format)) {
-        Err(error) if matches!(error, OpenError::NotFormatted(_)) || is_missing() => bail!(
-            "the data directory {} is missing or not formatted; check that its disk is mounted, or, \
-             if the disk is new or was wiped, run `qvol format`",
-            directory.display()
-        ),
+        Err(error) if matches!(error, OpenError::NotFormatted(_)) || is_missing() => {
+            bail!(describe_unformatted(directory))
+        }
         result => result?,
     };
+    // Another disk may have been mounted since the slot was chosen.
+    let content = DirectoryContent::read(directory).map_err(|cause| OpenError::Directory {
+        path: directory.clone(),
+        action: "reading its label",
+        cause,
+    })?;
+    if let Some((found, expected)) = content.get_slot().zip(slot) {
+        ensure!(
+            found == expected,
+            "{} now holds disk {found}, not disk {expected}",
+            directory.display()
+        );
+    }
     let engine = MappedEngine::open(disk, config.get_engine_options())?;
+    // Before the cluster's id, with which a directory that has no label counts as the first disk.
+    if content.get_slot().is_none() && (slot.is_some() || content == DirectoryContent::Unused) {
+        match (Label { host: identity.name.clone(), slot }).write(directory) {
+            // A full disk must still open.
+            Err(error) if slot == Some(Slot::default()) => tracing::warn!("{error:#}"),
+            result => result?,
+        }
+    }
     if recorded_cluster.is_none()
         && let Err(error) =
             files::write_atomically(&cluster_path, &format!("{cluster}\n"), files::PUBLIC_MODE)
@@ -130,6 +169,11 @@ fn open_storage(
         tracing::warn!("{error:#}");
     }
     Ok(engine)
+}
+
+/// Formats an empty data directory for the user of this process.
+pub fn format_directory(config: &NodeConfig, identity: &Identity) -> anyhow::Result<()> {
+    open_storage(config, identity, None, true).map(drop)
 }
 
 /// Formats an empty data directory for the service's user, and only checks one that holds data.
@@ -141,7 +185,7 @@ pub fn format_if_empty(config: &NodeConfig, identity: &Identity) -> anyhow::Resu
         unpin_files(&config.data_directory)?;
     }
     // Its lock keeps a restarting service out until the files are the service's.
-    let _engine = open_storage(config, identity.cluster, true)?;
+    let _engine = open_storage(config, identity, None, true)?;
     files::chown_to_service_user(&config.data_directory)?;
     let marker_directory = config.state_directory.join(&identity.name);
     durable_files::create_directory(&marker_directory, 0o755).with_context(|| {

@@ -56,7 +56,8 @@ impl DiskManager {
         let mut table = self.set.table.clone();
         let has_other_disk = (table.entries.iter())
             .any(|(other, entry)| *other != slot && entry.mode != DiskMode::Removed);
-        let entry = table.entries.get_mut(&slot).with_context(|| format!("it has no disk {slot}"))?;
+        let entry =
+            table.entries.get_mut(&slot).with_context(|| format!("it has no disk {slot}"))?;
         match (entry.mode, mode) {
             (old_mode, _) if old_mode == mode => return Ok(()),
             (DiskMode::Removed, _) => bail!("disk {slot} was removed"),
@@ -95,7 +96,8 @@ impl DiskManager {
         if table.added_paths.get(&path) == Some(&request_id) {
             return Ok(table.find_slot(&path));
         }
-        if let Some(slot) = table.find_slot(&path).filter(|_| self.directories.contains_key(&path)) {
+        if let Some(slot) = table.find_slot(&path).filter(|_| self.directories.contains_key(&path))
+        {
             bail!("{} is already the directory of disk {slot}", path.display());
         }
         ensure!(
@@ -110,20 +112,31 @@ impl DiskManager {
         }
         let (config, identity) = (self.set.config.for_disk(&path, None), self.set.identity.clone());
         let (request, may_create) = (request.clone(), self.set.may_format);
-        self.spawn_task(move || Event::Prepared(request, prepare_directory(&config, &identity, may_create)))?;
+        self.spawn_task(move || {
+            Event::Prepared(request, prepare_directory(&config, &identity, may_create))
+        })?;
         self.preparing_path = Some((path, Instant::now()));
         Ok(None)
     }
 
-    pub(super) fn finish_addition(&mut self, request: DiskRequest, content: anyhow::Result<DirectoryContent>) {
+    pub(super) fn finish_addition(
+        &mut self,
+        request: DiskRequest,
+        content: anyhow::Result<DirectoryContent>,
+    ) {
         let result = parse_addition(&request).and_then(|(path, request_id)| {
             self.preparing_path.take_if(|(other, _)| *other == path);
             let state = DirectoryState::Read(content?);
             let (mut table, mut directories) = (self.set.table.clone(), self.directories.clone());
-            ensure!(directories.insert(path.clone(), state.clone()).is_none(), "{} is already a disk", path.display());
+            ensure!(
+                directories.insert(path.clone(), state.clone()).is_none(),
+                "{} is already a disk",
+                path.display()
+            );
             table.reserve_slot(&path);
             let slot = table.choose_slot(&self.set.identity.name, &path, &directories);
-            let slot = (slot.map_err(anyhow::Error::msg)?).context("its disks are still opening; repeat the command")?;
+            let slot = (slot.map_err(anyhow::Error::msg)?)
+                .context("its disks are still opening; repeat the command")?;
             table.assign_slot(slot, &path);
             table.added_paths.insert(path.clone(), request_id);
             self.replace_table(table)?;
@@ -136,7 +149,9 @@ impl DiskManager {
 }
 
 fn parse_addition(request: &DiskRequest) -> anyhow::Result<(PathBuf, u64)> {
-    let DiskChange::Add { path, request_id } = &request.change else { bail!("the request adds no disk") };
+    let DiskChange::Add { path, request_id } = &request.change else {
+        bail!("the request adds no disk")
+    };
     let components = Path::new(path).components();
     ensure!(
         path.starts_with('/')
@@ -161,12 +176,17 @@ fn prepare_directory(
          it to the node's user"
     );
     let resolved = mounts::resolve_path(directory);
-    if let Some(outer) = resolved.ancestors().skip(1).find(|it| it.join(disk::CLUSTER_FILE).exists()) {
+    if let Some(outer) =
+        resolved.ancestors().skip(1).find(|it| it.join(disk::CLUSTER_FILE).exists())
+    {
         bail!("{name} is inside the data directory {}", outer.display());
     }
     match DirectoryContent::read(directory).with_context(|| format!("cannot read {name}"))? {
         DirectoryContent::Unused => {
-            ensure!(!disk::lacks_mount(directory), "/etc/fstab has a disk for {name}; mount it first");
+            ensure!(
+                !disk::lacks_mount(directory),
+                "/etc/fstab has a disk for {name}; mount it first"
+            );
             disk::format_directory(config, identity)?;
             Ok(DirectoryContent::read(directory)?)
         }

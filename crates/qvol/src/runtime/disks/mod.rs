@@ -81,7 +81,11 @@ impl DiskSet {
         // The caller repeats a request that is dropped.
         shards.set_request_handler(move |it| _ = request_sender.try_send(Event::Requested(it)));
         let manager = DiskManager {
-            directories: self.paths.iter().map(|it| (it.clone(), DirectoryState::Reading)).collect(),
+            directories: self
+                .paths
+                .iter()
+                .map(|it| (it.clone(), DirectoryState::Reading))
+                .collect(),
             saved_table: None,
             reading_paths: BTreeSet::new(),
             preparing_path: None,
@@ -171,7 +175,10 @@ impl DiskManager {
                     Ok(content) => *state = DirectoryState::Read(content),
                     Err(error) => {
                         *state = DirectoryState::Unreadable;
-                        self.record_error(&path, format!("cannot read {}: {error}", path.display()));
+                        self.record_error(
+                            &path,
+                            format!("cannot read {}: {error}", path.display()),
+                        );
                     }
                 }
             }
@@ -226,7 +233,10 @@ impl DiskManager {
 
     fn spawn_task(&self, task: impl FnOnce() -> Event + Send + 'static) -> io::Result<()> {
         let sender = self.sender.clone();
-        thread::Builder::new().name("disk-task".into()).spawn(move || _ = sender.send(task())).map(drop)
+        thread::Builder::new()
+            .name("disk-task".into())
+            .spawn(move || _ = sender.send(task()))
+            .map(drop)
     }
 
     /// Starts a shard for each directory whose slot is known. Each other one keeps an entry, so that the
@@ -238,7 +248,11 @@ impl DiskManager {
             self.set.table.reserve_slot(path);
             let DirectoryState::Read(content) = &self.directories[path] else { continue };
             let is_unused = *content == DirectoryContent::Unused;
-            let result = match self.set.table.choose_slot(&self.set.identity.name, path, &self.directories) {
+            let result = match self.set.table.choose_slot(
+                &self.set.identity.name,
+                path,
+                &self.directories,
+            ) {
                 // The slot stays free for a disk that is mounted at another path.
                 _ if is_unused && !self.set.may_format && paths.len() > 1 => {
                     Err(super::disk::describe_unformatted(path))
@@ -262,12 +276,15 @@ impl DiskManager {
             identity: identity.clone(),
             slot,
             may_format: *may_format,
-            on_failure: std::sync::Arc::new(move |it| _ = error_sender.try_send(Event::Unavailable(slot, it))),
+            on_failure: std::sync::Arc::new(move |it| {
+                _ = error_sender.try_send(Event::Unavailable(slot, it))
+            }),
         };
         let marker = MarkerOptions {
             directory: config.state_directory.join(&identity.name),
             wal_path: path.join(qvol_storage::MAPPED_DIRECTORY).join("wal"),
-            runtime_directory: config.get_runtime_marker_directory(identity.cluster, &identity.name),
+            runtime_directory: config
+                .get_runtime_marker_directory(identity.cluster, &identity.name),
         };
         let on_start = move |result| _ = start_sender.send(Event::Started(slot, result));
         self.shards.start_shard(slot, opener, Some(marker), on_start)?;
@@ -280,7 +297,9 @@ impl DiskManager {
         let infos = self.set.table.entries.iter().map(|(slot, entry)| {
             let path = entry.path.display();
             let error = match self.directories.get(&entry.path) {
-                None => Some(format!("the config no longer names {path}; add it again, or remove the disk")),
+                None => Some(format!(
+                    "the config no longer names {path}; add it again, or remove the disk"
+                )),
                 Some(DirectoryState::Assigned(other)) if other != slot => {
                     Some(format!("{path} now holds disk {other}; mount this disk, or remove it"))
                 }
@@ -297,7 +316,11 @@ impl DiskManager {
             let path = get_table_path(&self.set.config, &self.set.identity);
             // A failed write may have replaced the file.
             self.saved_table = None;
-            files::write_atomically(&path, &serde_json::to_string_pretty(&table)?, files::PUBLIC_MODE)?;
+            files::write_atomically(
+                &path,
+                &serde_json::to_string_pretty(&table)?,
+                files::PUBLIC_MODE,
+            )?;
             self.saved_table = Some(table);
         }
         Ok(())

@@ -76,7 +76,8 @@ impl DiskTable {
     pub fn reserve_slot(&mut self, path: &Path) -> Option<Slot> {
         self.find_slot(path).or_else(|| {
             let slot = (0..=u8::MAX).map(Slot).find(|slot| !self.entries.contains_key(slot))?;
-            let entry = DiskEntry { path: path.into(), mode: DiskMode::Active, is_provisional: true };
+            let entry =
+                DiskEntry { path: path.into(), mode: DiskMode::Active, is_provisional: true };
             self.entries.insert(slot, entry);
             Some(slot)
         })
@@ -118,7 +119,8 @@ impl DiskTable {
     ) -> Result<Option<Slot>, String> {
         let (state, name) = (&directories[path], path.display());
         let others = || directories.iter().filter(|(other, _)| *other != path);
-        let list_claims = |slot| others().filter(move |it| self.find_claim(it.0, it.1) == Some(slot));
+        let list_claims =
+            |slot| others().filter(move |it| self.find_claim(it.0, it.1) == Some(slot));
         let Some(slot) = self.find_claim(path, state) else {
             // A new disk replaces the one that was here, unless that has only moved.
             let is_reading = others().any(|(_, state)| *state == DirectoryState::Reading);
@@ -130,10 +132,15 @@ impl DiskTable {
             && label.host != host
             && self.find_slot(path) != Some(slot)
         {
-            return Err(format!("{name} holds disk {slot} of host {}; return it there", label.host));
+            return Err(format!(
+                "{name} holds disk {slot} of host {}; return it there",
+                label.host
+            ));
         }
         if entry.is_some_and(|entry| entry.mode == DiskMode::Removed) {
-            return Err(format!("{name} holds disk {slot}, which was removed; empty it before its next use"));
+            return Err(format!(
+                "{name} holds disk {slot}, which was removed; empty it before its next use"
+            ));
         }
         let is_last_path = |other: &Path| entry.is_some_and(|entry| entry.path == other);
         let is_preferred = |(other, state): &(&PathBuf, &DirectoryState)| {
@@ -164,7 +171,8 @@ mod tests {
         *table = table.without_provisional_entries();
         let paths = Vec::from_iter(states.iter().map(|(path, _)| PathBuf::from(path)));
         table.list_start_paths(&paths);
-        let mut directories = Directories::from_iter(states.iter().map(|it| (it.0.into(), it.1.clone())));
+        let mut directories =
+            Directories::from_iter(states.iter().map(|it| (it.0.into(), it.1.clone())));
         let mut outcomes = vec!["waits".to_owned(); paths.len()];
         for (index, path) in paths.iter().enumerate().chain(paths.iter().enumerate()) {
             if !matches!(directories[path], DirectoryState::Read(_)) {
@@ -195,7 +203,10 @@ mod tests {
     fn disks_keep_their_slots_if_reordered_swapped_or_moved_with_or_without_the_table() {
         for paths in [["b", "a"], ["a", "b"], ["c", "a"], ["d", "c"]] {
             for mut table in [create_table(), DiskTable::default()] {
-                let states = [(paths[0], build_state("own", Some(1))), (paths[1], build_state("own", Some(0)))];
+                let states = [
+                    (paths[0], build_state("own", Some(1))),
+                    (paths[1], build_state("own", Some(0))),
+                ];
                 assert_eq!(start_host(&mut table, &states), ["1", "0"]);
                 assert_eq!(table.entries.len(), 2, "{table:?}");
             }

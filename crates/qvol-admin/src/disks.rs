@@ -97,7 +97,7 @@ impl Survey {
             }
         }
         let mut disks = Vec::new();
-        for (node, cached) in &self.catalog.hosts {
+        for (node, cached) in self.catalog.hosts.iter() {
             let status = self.answers.get(node);
             let host = status.map_or(cached, |status| &status.host);
             for (slot, mode) in host.disks.iter().filter(|(_, it)| **it != DiskMode::Removed) {

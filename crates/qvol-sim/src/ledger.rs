@@ -142,6 +142,10 @@ impl Ledger {
                 self.config_count += usize::from(!ledger.configs.contains_key(&config.version));
                 let known = ledger.configs.entry(config.version).or_insert_with(|| config.clone());
                 assert_eq!(known, config, "two configs share a version");
+                for voters in [&config.voters, &config.next_voters] {
+                    let hosts = BTreeSet::from_iter(voters.iter().map(|voter| voter.node));
+                    assert_eq!(hosts.len(), voters.len(), "two of {voters:?} share a host");
+                }
             }
             Observation::RecordDurable(record) => {
                 self.durable_records.insert((volume, replica), record.clone());

@@ -138,32 +138,38 @@ impl World {
 
     /// Returns the config that `member` has adopted, if its host is running and it still votes.
     pub fn get_adopted_config(&self, member: Member) -> Option<&Arc<VolumeConfig>> {
-        let record =
-            self.get_storage(self.get_node_index(member.node))?.records.get(&member.replica)?;
+        let record = self.get_member_storage(member)?.records.get(&member.replica)?;
         record.config.as_ref().filter(|_| record.condition == ReplicaCondition::Intact)
     }
 
     /// Returns the volume's replicas on `node`, members or not. A stopped node has none.
     pub fn list_replicas(&self, volume: VolumeIndex, node: NodeIndex) -> Vec<Member> {
-        let records = self.get_storage(node).into_iter().flat_map(|storage| &storage.records);
-        let records = records.filter(|(_, record)| record.volume == self.volumes[volume].id);
-        records.map(|(replica, _)| Member::new(*replica, self.get_node_id(node))).collect()
+        let list_on_disk = |slot| {
+            let records = self.get_slot_storage(node, slot).into_iter().flat_map(|it| &it.records);
+            let records = records.filter(|(_, record)| record.volume == self.volumes[volume].id);
+            records.map(move |(replica, _)| Member {
+                replica: *replica,
+                node: self.get_node_id(node),
+                slot,
+            })
+        };
+        self.list_slots(node).into_iter().flat_map(list_on_disk).collect()
     }
 
     /// Whether `member` has no config yet.
     pub fn is_pending(&self, member: Member) -> bool {
-        let storage = self.get_storage(self.get_node_index(member.node));
+        let storage = self.get_member_storage(member);
         storage
             .and_then(|storage| storage.records.get(&member.replica))
             .is_some_and(|record| record.config.is_none())
     }
 
     pub fn get_progress(&self, member: Member) -> Option<&Progress> {
-        self.get_storage(self.get_node_index(member.node))?.get_progress(member.replica)
+        self.get_member_storage(member)?.get_progress(member.replica)
     }
 
     pub fn get_tail(&self, member: Member) -> Vec<qvol_core::Entry> {
-        let storage = self.get_storage(self.get_node_index(member.node));
+        let storage = self.get_member_storage(member);
         storage.map_or_else(Vec::new, |storage| storage.get_tail(member.replica))
     }
 
@@ -173,16 +179,16 @@ impl World {
     }
 
     pub(crate) fn inspect_range(&mut self, member: Member, range: Range<u64>) -> Vec<BlockRun> {
-        let node = self.get_node_index(member.node);
         let mut blocks = Vec::new();
         for start in range.clone().step_by(MAX_ENTRY_BLOCKS as usize) {
             let query = Query::Blocks(start..range.end.min(start + MAX_ENTRY_BLOCKS));
-            let storage = self.get_storage_mut(node).expect("the replica's host is running");
+            let storage =
+                self.get_member_storage_mut(member).expect("the replica's host is running");
             storage.start_inspection(member.replica, query);
             self.run_until(CALL_TIMEOUT, |world| {
-                world.get_storage(node).is_some_and(|storage| storage.inspection.is_some())
+                world.get_member_storage(member).is_some_and(|storage| storage.inspection.is_some())
             });
-            match self.get_storage(node).and_then(|storage| storage.inspection.as_ref()) {
+            match self.get_member_storage(member).and_then(|storage| storage.inspection.as_ref()) {
                 Some(Ok(QueryResult::Blocks(runs))) => {
                     blocks.extend(runs.iter().flat_map(split_run))
                 }

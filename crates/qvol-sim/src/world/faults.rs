@@ -18,6 +18,7 @@ impl World {
         let machine = &mut self.machines[node];
         machine.unanswered_calls.clear();
         if let Some(process) = machine.process.take() {
+            machine.disks.close_shards(process.further_shards);
             machine.image = Some(process.shard.into_storage().backend.into_image());
             self.trace(format_args!("n{node} stops"));
             for client in self.machines[node].clients.clone() {
@@ -33,6 +34,7 @@ impl World {
         self.crash(node);
         self.get_image_mut(node).lose_power();
         self.machines[node].markers.lose_power();
+        self.machines[node].disks.lose_power();
     }
 
     /// Stops the process as SIGTERM does. Returns whether it has recorded a clean stop.

@@ -151,7 +151,10 @@ impl World {
             let cost = envelope.message.estimate_bytes() as u64;
             let weight = machine.process.as_ref().map(|process| match parts[0] {
                 Part::Gateway => process.gateway.get_weight(&envelope.message),
-                Part::Shard(_) => process.shard.get_weight(&envelope.message),
+                Part::Shard(slot) => process
+                    .get_shard(slot)
+                    .map(|it| it.get_weight(&envelope.message))
+                    .unwrap_or_default(),
             });
             return machine.send_queue.push(flow, weight.unwrap_or_default(), cost, envelope);
         }

@@ -12,6 +12,7 @@ use qvol_core::{
 
 use super::{
     ClientIndex, NodeIndex, World,
+    disks::{Disks, ShardThread},
     links::{Link, SendQueue},
     markers::Markers,
     paths::PathState,
@@ -24,13 +25,14 @@ use crate::{
 };
 
 /// The wall clock at the start of every run, since 1970.
-const UNIX_START_TIME: Duration = Duration::from_secs(1_800_000_000);
+pub(super) const UNIX_START_TIME: Duration = Duration::from_secs(1_800_000_000);
 pub(super) const DEFAULT_POLL_TIME: Duration = from_micros(5);
 
 pub(super) struct Process {
     pub gateway: Gateway,
     /// That of a standalone frontend only holds an empty disk, and never runs.
     pub shard: Shard<ObservedStorage>,
+    pub further_shards: BTreeMap<Slot, ShardThread>,
     pub gateway_thread: Thread,
     pub shard_thread: Thread,
     pub links: BTreeMap<(NodeIndex, Channel), Link>,
@@ -51,6 +53,7 @@ pub(super) struct Machine {
     pub start_count: usize,
     pub catalog: CatalogCopy,
     pub markers: Markers,
+    pub disks: Disks,
     pub disk_conditions: DiskConditions,
     /// The CPU time of one iteration of a thread. Inputs that arrive meanwhile form the next batch.
     pub poll_time: Duration,
@@ -66,6 +69,13 @@ pub(super) struct Machine {
 }
 
 impl Machine {
+    pub fn get_markers_mut(&mut self, slot: Slot) -> &mut Markers {
+        match slot {
+            Slot(0) => &mut self.markers,
+            _ => self.disks.markers.entry(slot).or_default(),
+        }
+    }
+
     pub fn new(role: Role, image: Box<dyn Image>, catalog: CatalogCopy) -> Self {
         Self {
             id: role.get_id(),
@@ -77,6 +87,7 @@ impl Machine {
             start_count: 0,
             catalog,
             markers: Markers::default(),
+            disks: Disks::default(),
             disk_conditions: DiskConditions::default(),
             poll_time: DEFAULT_POLL_TIME,
             clients: Vec::new(),
@@ -121,6 +132,7 @@ impl World {
         machine.process = Some(Box::new(Process {
             gateway: Gateway::new(gateway_options),
             shard: shard.expect("the records decode"),
+            further_shards: BTreeMap::new(),
             gateway_thread: Thread::default(),
             shard_thread: Thread::default(),
             links: BTreeMap::new(),
@@ -128,6 +140,7 @@ impl World {
             is_paused: false,
         }));
         self.trace(format_args!("n{node} starts"));
+        self.open_disks(node);
         self.wake_threads(node);
         for client in self.machines[node].clients.clone() {
             self.schedule_connection(client);

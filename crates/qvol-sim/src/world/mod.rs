@@ -3,6 +3,7 @@
 mod admin;
 mod clients;
 mod directories;
+mod disks;
 mod faults;
 mod links;
 mod machine;

@@ -1,4 +1,4 @@
-//! The two threads of a process, which run its gateway and its shard, and the queues between them.
+//! The threads of a process, which run its gateway and its shards, and the queues between them.
 
 use std::time::Duration;
 
@@ -32,11 +32,15 @@ impl World {
     /// Stops or resumes the thread of the node's shard, as a disk that blocks it does. Right after
     /// [`World::start_node`], that keeps the disk from opening.
     pub fn set_shard_hung(&mut self, node: NodeIndex, is_hung: bool) {
-        if let Some(thread) = self.get_thread(node, SHARD)
+        self.set_thread_hung(node, Slot(0), is_hung);
+    }
+
+    pub(super) fn set_thread_hung(&mut self, node: NodeIndex, slot: Slot, is_hung: bool) {
+        if let Some(thread) = self.get_thread(node, Part::Shard(slot))
             && std::mem::replace(&mut thread.is_hung, is_hung) != is_hung
         {
-            self.trace(format_args!("n{node} is_shard_hung={is_hung}"));
-            self.schedule_poll(node, SHARD, self.get_time());
+            self.trace(format_args!("n{node} shard {slot} is_hung={is_hung}"));
+            self.schedule_poll(node, Part::Shard(slot), self.get_time());
         }
     }
 
@@ -46,7 +50,8 @@ impl World {
         let process = self.machines[node].process.as_mut()?;
         match part {
             Part::Gateway => Some(&mut process.gateway_thread),
-            Part::Shard(_) => is_host.then_some(&mut process.shard_thread),
+            SHARD => is_host.then_some(&mut process.shard_thread),
+            Part::Shard(slot) => process.further_shards.get_mut(&slot).map(|it| &mut it.thread),
         }
     }
 
@@ -54,7 +59,9 @@ impl World {
         match input {
             Input::Message { to, .. } => self.push_to_thread(node, to, input),
             Input::LinkDown(peer, channel) => {
-                self.push_to_thread(node, SHARD, Input::LinkDown(peer, channel));
+                for slot in self.list_slots(node) {
+                    self.push_to_thread(node, Part::Shard(slot), Input::LinkDown(peer, channel));
+                }
                 self.push_to_thread(node, Part::Gateway, input);
             }
             _ => self.push_to_thread(node, Part::Gateway, input),
@@ -70,7 +77,7 @@ impl World {
     }
 
     pub(super) fn wake_threads(&mut self, node: NodeIndex) {
-        for part in [SHARD, Part::Gateway] {
+        for part in self.list_slots(node).into_iter().map(Part::Shard).chain([Part::Gateway]) {
             self.schedule_poll(node, part, self.get_time());
         }
     }
@@ -99,7 +106,7 @@ impl World {
         let has_input = !inputs.is_empty();
         let (deadline, events) = match part {
             Part::Gateway => self.poll_gateway(node, started_at, inputs),
-            Part::Shard(_) => self.poll_shard(node, started_at, inputs),
+            Part::Shard(slot) => self.poll_shard(node, slot, started_at, inputs),
         };
         let thread = self.get_thread(node, part).expect("a poll stops no process");
         thread.idle_poll_count =
@@ -141,12 +148,18 @@ impl World {
     fn poll_shard(
         &mut self,
         node: NodeIndex,
+        slot: Slot,
         started_at: Duration,
         inputs: Vec<Input>,
     ) -> (Duration, Vec<Event>) {
         let now = self.get_time();
         let machine = &mut self.machines[node];
-        let shard = &mut machine.process.as_mut().expect("the node runs").shard;
+        let markers = match slot {
+            Slot(0) => &mut machine.markers,
+            _ => machine.disks.markers.entry(slot).or_default(),
+        };
+        let shard =
+            machine.process.as_mut().and_then(|it| it.get_shard_mut(slot)).expect("the shard runs");
         shard.get_storage_mut().world_time = now;
         shard.set_time(now - started_at);
         for input in inputs {
@@ -163,7 +176,7 @@ impl World {
             self.late_discovery.get_or_insert(incident);
         }
         if let Some(marker) = shard.get_marker() {
-            machine.markers.save(marker, now);
+            markers.save(marker, now);
             shard.record_saved_marker();
         }
         let messages = std::iter::from_fn(|| shard.pop_message());
@@ -174,7 +187,7 @@ impl World {
             self.handle_observation(node, replica, observation);
         }
         if let Some(time) = completion.filter(|time| *time < deadline) {
-            self.schedule_poll(node, SHARD, time);
+            self.schedule_poll(node, Part::Shard(slot), time);
         }
         (deadline, events)
     }

@@ -11,6 +11,7 @@ mod backpressure;
 mod bottlenecks;
 mod commands;
 mod departures;
+mod disks;
 mod divergence;
 mod doubt;
 mod durability;

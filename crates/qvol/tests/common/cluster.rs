@@ -66,6 +66,7 @@ pub struct NodeInfo {
     pub name: String,
     pub pid: Option<i32>,
     pub data_dir: PathBuf,
+    pub data_dirs: Vec<PathBuf>,
     pub nbd_socket: PathBuf,
     pub nbd_address: String,
     pub peer_address: String,

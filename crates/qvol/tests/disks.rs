@@ -1,0 +1,149 @@
+//! Hosts with several disks: `qvol disk`, and directories that are swapped, missing or listed twice.
+
+mod common;
+
+use std::{fs, path::Path};
+
+use common::*;
+use serde_json::Value;
+
+const VOLUMES: [&str; 4] = ["a", "b", "c", "d"];
+
+/// Returns three hosts with two disks and four written volumes.
+fn start_cluster(replace_delay: &str) -> TestCluster {
+    let delay = format!("replace_delay={replace_delay}");
+    let cluster = TestCluster::start(&[
+        "--nodes",
+        "3",
+        "--disks",
+        "2",
+        "--set",
+        "wal_size=12MiB",
+        "--set",
+        &delay,
+    ]);
+    for volume in VOLUMES {
+        cluster.create_volume(volume, "4MiB", &[]);
+        run_qemu_io(&cluster.get_uri("node2", volume), &["write -P 7 0 1M"]);
+    }
+    cluster
+}
+
+/// Returns the slot, the state and the replica count of each disk of node1.
+fn list_disks(cluster: &TestCluster) -> Vec<String> {
+    let disks = cluster.run_json(&["disk", "list"]);
+    let disks = disks.as_array().unwrap().iter().filter(|disk| disk["host"] == "node1");
+    let format_disk = |disk: &Value| {
+        format!("{} {} {}", disk["slot"], disk["state"].as_str().unwrap(), disk["replica_count"])
+    };
+    disks.map(format_disk).collect()
+}
+
+fn wait_for_disks(cluster: &TestCluster, expected: &[&str]) {
+    wait_until(&format!("the disks are {expected:?}"), || list_disks(cluster) == expected);
+}
+
+/// Reads with node3 down, so that node1's replicas are needed.
+fn check_data(cluster: &TestCluster) {
+    VOLUMES.iter().for_each(|volume| cluster.wait_until_healthy(volume));
+    cluster.control_nodes("stop", &["node3"]);
+    for volume in VOLUMES {
+        run_qemu_io(&cluster.get_uri("node1", volume), &["read -P 7 0 1M", "write 2M 4k"]);
+    }
+}
+
+fn restart_node(cluster: &TestCluster, change_files: impl FnOnce()) {
+    cluster.control_nodes("kill", &["node1"]);
+    change_files();
+    cluster.control_nodes("start", &["node1"]);
+}
+
+fn move_directory(from: &Path, to: &Path) {
+    fs::rename(from, to).unwrap();
+}
+
+#[test]
+fn disks_are_added_drained_and_removed_without_the_store_and_across_crashes() {
+    let cluster = start_cluster("10m");
+    cluster.run_dev(&["store", "stall"]);
+    assert_eq!(list_disks(&cluster), ["0 up 2", "1 up 2"]);
+    assert_contains(&cluster.run_failing(&["disk", "remove", "node1", "0"]), "holds 2 replicas");
+
+    cluster.run(&["disk", "drain", "node1", "0"]);
+    cluster.run(&["disk", "drain", "node1", "1", "--no-wait"]);
+    restart_node(&cluster, || {});
+    wait_for_disks(&cluster, &["0 draining 0", "1 draining 4"]);
+    let path = cluster.get_directory().join("added");
+    assert_eq!(cluster.run_json(&["disk", "add", "node1", path.to_str().unwrap()])["slot"], 2);
+    cluster.run(&["disk", "remove", "node1", "0"]);
+    cluster.run(&["disk", "drain", "node1", "1"]);
+    cluster.run(&["disk", "remove", "node1", "1"]);
+    restart_node(&cluster, || {});
+    wait_for_disks(&cluster, &["2 up 4"]);
+    assert_eq!(cluster.get_node("node1").data_dirs, [path]);
+    assert_contains(&cluster.run_failing(&["disk", "remove", "node1", "2"]), "last one");
+    check_data(&cluster);
+}
+
+#[test]
+fn add_refuses_a_directory_that_is_in_use() {
+    let cluster = TestCluster::start(&["--nodes", "2", "--disks", "2", "--set", "wal_size=12MiB"]);
+    let [own, other] = ["node1", "node2"].map(|node| cluster.get_node(node).data_dirs);
+    let [used, link] = ["used", "link"].map(|name| cluster.get_directory().join(name));
+    fs::create_dir(&used).unwrap();
+    fs::write(used.join("photo"), "data").unwrap();
+    std::os::unix::fs::symlink(&own[0], &link).unwrap();
+    cluster.run(&["disk", "remove", "node1", "1"]);
+    for (path, expected) in [
+        (&used, "photo"),
+        (&own[0], "already the directory of disk 0"),
+        (&link, "same directory as disk 0"),
+        (&own[0].join("inner"), "inside the data directory"),
+        (&own[1], "was removed"),
+        (&other[1], "another host"),
+        (&"relative".into(), "must be absolute"),
+    ] {
+        assert_contains(
+            &cluster.run_failing(&["disk", "add", "node1", path.to_str().unwrap()]),
+            expected,
+        );
+    }
+    assert_eq!(fs::read_dir(&used).unwrap().count(), 1);
+    assert_eq!(list_disks(&cluster), ["0 up 0"]);
+}
+
+#[test]
+fn swapped_directories_keep_their_slots() {
+    let cluster = start_cluster("10m");
+    let paths = cluster.get_node("node1").data_dirs;
+    let temporary_path = paths[0].with_extension("moved");
+    restart_node(&cluster, || {
+        move_directory(&paths[0], &temporary_path);
+        move_directory(&paths[1], &paths[0]);
+        move_directory(&temporary_path, &paths[1]);
+    });
+    assert_eq!(cluster.run_json(&["disk", "list"])[0]["path"], paths[1].to_str().unwrap());
+    check_data(&cluster);
+    let events = VOLUMES.map(|volume| cluster.show_volume(volume)["events"].to_string());
+    assert!(!events.concat().contains("learner"), "{events:?}");
+}
+
+#[test]
+fn refused_disk_is_named_and_its_replicas_are_rebuilt_on_the_other() {
+    let cluster = start_cluster("2s");
+    let paths = cluster.get_node("node1").data_dirs;
+    restart_node(&cluster, || {
+        move_directory(&paths[1], &paths[1].with_extension("moved"));
+        std::os::unix::fs::symlink(&paths[0], &paths[1]).unwrap();
+    });
+    let problem = cluster.find_problem("disk_unavailable").unwrap();
+    assert_contains(problem["cause"].as_str().unwrap(), "its disk 1");
+    assert_contains(problem["cause"].as_str().unwrap(), "same directory as disk 0");
+    wait_for_disks(&cluster, &["0 up 4", "1 opening 0"]);
+    cluster.create_volume("new", "4MiB", &[]);
+    VOLUMES.iter().for_each(|volume| cluster.wait_until_healthy(volume));
+    cluster.run(&["host", "ok-to-stop", "node3"]);
+    cluster.run(&["disk", "remove", "node1", "1"]);
+    assert_eq!(cluster.find_problem("disk_unavailable"), None);
+    check_data(&cluster);
+}

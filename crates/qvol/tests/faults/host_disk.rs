@@ -263,3 +263,57 @@ fn node_that_starts_on_a_dead_disk_serves_its_guests() {
         disk.run("umount --lazy inner && mount -o loop outer/image inner");
     });
 }
+
+/// Prints the longest stall of each phase.
+#[test]
+fn replicas_of_a_hung_or_dead_disk_are_rebuilt_on_the_other_disks_of_its_host() {
+    let disks = [(); 2].map(|()| LoopDisk::create());
+    let scenario = Scenario::start(ScenarioOptions {
+        node_count: 3,
+        settings: &["wal_size=48MiB", "replace_delay=2s"],
+        placements: &[&REPLICA_NODES[..]; 3],
+        ..ScenarioOptions::default()
+    });
+    let load = scenario.start_writers(&scenario.list_node_uris("node1"));
+    let finish_phase = |name| eprintln!("{name}: {:?}", assert_serving(&load).longest_stall);
+    let run_disk_command = |arguments: &[&str]| scenario.run(&[&["disk"], arguments].concat());
+    let wait_for_slot = |slot: u8| {
+        scenario.wait_for_volumes(&format!("node1's replicas are on disk {slot}"), |volume| {
+            let mut replicas = volume["replicas"].as_array().unwrap().iter();
+            volume["state"] == "healthy"
+                && replicas.all(|it| it["node"] != "node1" || it["slot"] == slot)
+        });
+    };
+    eprintln!("no fault: {:?}", assert_serving_for(&load, Duration::from_secs(2)).longest_stall);
+    let paths = [
+        disks[0].get_path("inner"),
+        disks[1].get_path("inner"),
+        scenario.get_directory().join("last"),
+    ];
+    run_disk_command(&["add", "node1", paths[0].to_str().unwrap()]);
+    finish_phase("add");
+    run_disk_command(&["drain", "node1", "0"]);
+    run_disk_command(&["remove", "node1", "0"]);
+    finish_phase("drain and remove");
+
+    run_disk_command(&["add", "node1", paths[1].to_str().unwrap()]);
+    finish_phase("add");
+    let hang = disks[0].hang();
+    wait_for_slot(2);
+    finish_phase("hang and rebuild");
+    wait_until("status names the disk", || {
+        let problem = scenario.find_problem("disk_unavailable");
+        problem.is_some_and(|it| it["cause"].as_str().unwrap().contains("its disk 1 hangs"))
+    });
+    run_disk_command(&["remove", "node1", "1"]);
+    run_disk_command(&["add", "node1", paths[2].to_str().unwrap()]);
+    finish_phase("remove the hung disk, and add");
+    drop(hang);
+
+    disks[1].run("xfs_io -x -c 'shutdown -f' inner");
+    wait_for_slot(3);
+    finish_phase("death and rebuild");
+    scenario.control_nodes("kill", &["node2"]);
+    stop_load(load);
+    scenario.verify_history("node1");
+}

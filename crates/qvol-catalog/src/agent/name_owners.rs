@@ -11,16 +11,18 @@ use qvol_core::{
 use super::{context::Context, deletion::send_command};
 use crate::{StoreError, records::*};
 
-/// The controller is on this host, and the host's report waits for the command.
+/// The host's report waits for the command.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Updates the volumes whose controller runs on this host. The next report repeats a failed update.
+/// Updates the serving volumes that have a replica on this host. Their controller may run in a frontend,
+/// which has no store. The next report repeats a failed update.
 pub(super) async fn update_name_owners(
     context: &Context,
     status: &HostStatus,
     catalog: &CatalogCopy,
 ) -> Result<(), StoreError> {
-    let configs = status.volumes.iter().map(|volume| &*volume.config).filter(|config| {
+    let replicas = status.replicas.iter().filter(|replica| replica.controller_absence.is_none());
+    let configs = replicas.filter_map(|replica| replica.config.as_deref()).filter(|config| {
         config.name_owner.is_some() || catalog.duplicates.contains_key(&config.name)
     });
     let update_owner = async |config: &VolumeConfig| {

@@ -160,18 +160,20 @@ impl MemoryReplica {
     fn evaluate_query(&self, query: &Query) -> QueryResult {
         let blocks = query.get_blocks();
         let runs = self.list_visible_runs(blocks.clone(), query.get_cut());
-        let to_extent = |run: BlockRun, min_version| Extent {
+        let to_extent = |run: BlockRun| Extent {
             length: run.block_count * BLOCK_BYTES,
-            is_zero: run.content == BlockContent::Zero || run.version < min_version,
+            is_zero: run.content == BlockContent::Zero,
         };
         match query {
             Query::Blocks(_) | Query::BlocksAt { .. } => QueryResult::Blocks(runs.collect()),
             Query::Extents(_) | Query::ExtentsAt { .. } => {
-                QueryResult::Extents(runs.map(|run| to_extent(run, 0)).collect())
+                QueryResult::Extents(runs.map(to_extent).collect())
             }
             Query::LiveLayerExtents(_) => {
-                let min_version = *self.layers.get_layer_versions(LIVE_CUT).start();
-                QueryResult::Extents(runs.map(|run| to_extent(run, min_version)).collect())
+                let empty_map = BlockMap::default();
+                let map =
+                    self.maps.get(&self.layers.locate_version(LIVE_CUT)).unwrap_or(&empty_map);
+                QueryResult::Extents(map.get_runs(blocks).map(to_extent).collect())
             }
             Query::Changes { excluded_versions, max_bytes, omits_data, .. } => {
                 self.find_changes(blocks, excluded_versions, *max_bytes, *omits_data)

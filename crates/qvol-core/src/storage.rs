@@ -105,12 +105,12 @@ pub enum Query {
     BlocksAt { blocks: Range<u64>, cut: LogIndex },
     /// As [`Self::Extents`], with the versions that are visible at `cut`.
     ExtentsAt { blocks: Range<u64>, cut: LogIndex },
-    /// As [`Self::Extents`], but only data of the live layer is not zero. A write to any other block
+    /// As [`Self::Extents`], but only data of the live layer, even if dead, is not zero. A write to any other block
     /// needs space.
     LiveLayerExtents(Range<u64>),
     /// Returns [`QueryResult::Differences`]: in order, the blocks of a non-empty prefix of `blocks`
     /// whose visible version at `cut` is above `base_cut`, and so differs from the one at `base_cut`.
-    /// It reads no data.
+    /// It reads no data. It may add corrupt blocks, because their true versions may be lost.
     Differences { blocks: Range<u64>, base_cut: LogIndex, cut: LogIndex },
 }
 

@@ -5,7 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use qvol_core::{
     BLOCK_BYTES, BLOCK_SIZE, BlockChecksum, BlockContent, BlockData, BlockRun, Checksums, Entry,
-    Epoch, LogIndex, MAX_ENTRY_BLOCKS, MAX_VOLUME_BYTES, Operation, Progress, RecordKey, ReplicaId,
+    Epoch, Layers, LogIndex, MAX_ENTRY_BLOCKS, MAX_VOLUME_BYTES, Operation, Progress, RecordKey,
+    ReplicaId,
 };
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -235,6 +236,8 @@ pub enum ReplicaMutation {
     RestoreLastCommittedEntry(Epoch, LogIndex),
     /// All blocks before this one are copied from the sparse files.
     AdvanceImport(u64),
+    /// Never in a checkpoint, which stores the layers with the root.
+    SetLayers(Box<Layers>),
 }
 
 impl Mutation {

@@ -5,7 +5,7 @@ use std::{
     ops::{DerefMut, Range},
 };
 
-use qvol_core::{Entry, Epoch, LogIndex, Progress, ReplicaId, WalPosition};
+use qvol_core::{Entry, Epoch, Layers, LogIndex, Progress, ReplicaId, WalPosition};
 
 use crate::mutation::{Change, ReplicaMutation};
 
@@ -50,6 +50,7 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
     fn new(id: ReplicaId) -> Self;
     /// Applies a committed entry or a repair to the blocks.
     fn insert_change(&mut self, change: &Change, generation: Generation, position: WalPosition);
+    fn set_layers(&mut self, layers: Layers, generation: Generation);
     /// Of the changes that are not written back.
     fn get_oldest_generation(&self) -> Option<Generation>;
 
@@ -103,6 +104,7 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
                 self.progress.insert_applied(1..index.saturating_add(1));
             }
             ReplicaMutation::RestoreProgress(progress) => self.progress = *progress,
+            ReplicaMutation::SetLayers(layers) => self.set_layers(*layers, generation),
             mutation => self.apply_to_layout(mutation),
         }
     }

@@ -158,8 +158,8 @@ impl Backend for MappedEngine<SimulatedDisk> {
         }
     }
 
-    fn corrupt_block_at(&mut self, replica: ReplicaId, block: u64, _cut: LogIndex) {
-        for (file, offset) in self.locate_block(replica, block).data {
+    fn corrupt_block_at(&mut self, replica: ReplicaId, block: u64, cut: LogIndex) {
+        for (file, offset) in self.locate_block_at(replica, block, cut).data {
             self.get_disk_mut().corrupt_byte(file, offset);
         }
     }

@@ -8,8 +8,8 @@ use std::{
 
 use hdrhistogram::Histogram;
 use qvol_core::{
-    BLOCK_SIZE, BlockContent, BlockData, Entry, Epoch, LogIndex, MAX_ENTRY_BLOCKS, Operation,
-    Priority, Query, QueryResult, ReplicaId, Storage, StorageEvent, WalPosition,
+    BLOCK_SIZE, BlockContent, BlockData, Entry, Epoch, Layers, LogIndex, MAX_ENTRY_BLOCKS,
+    Operation, Priority, Query, QueryResult, ReplicaId, Storage, StorageEvent, WalPosition,
 };
 use qvol_storage::{Backend, EngineOptions, FileDisk, FileDiskOptions, MappedEngine};
 use rustix::{
@@ -35,6 +35,8 @@ pub struct Latencies {
     pub light: Histogram<u64>,
     /// The most CPU time of one call of the engine's event loop.
     pub longest_call: Duration,
+    /// From the start of the load until nothing was left to free.
+    pub release_time: Option<Duration>,
 }
 
 pub struct Driver<'a> {
@@ -101,6 +103,7 @@ impl<'a> Driver<'a> {
                 heavy: histogram.clone(),
                 light: histogram,
                 longest_call: Duration::ZERO,
+                release_time: None,
             },
         };
         for volume in 0..=arguments.volumes {
@@ -113,6 +116,7 @@ impl<'a> Driver<'a> {
             driver.prefill_volumes();
         }
         driver.wait_for_depth(0);
+        (0..arguments.snapshots).for_each(|_| driver.add_snapshot());
         if arguments.read {
             driver.wait_for_checkpoint();
         }
@@ -125,8 +129,12 @@ impl<'a> Driver<'a> {
         self.latencies.heavy.reset();
         self.latencies.light.reset();
         self.latencies.longest_call = Duration::ZERO;
-        let deadline = Instant::now() + duration;
-        while Instant::now() < deadline {
+        self.latencies.release_time = None;
+        let start_time = Instant::now();
+        while start_time.elapsed() < duration {
+            if !self.engine.is_reclaiming() {
+                self.latencies.release_time.get_or_insert_with(|| start_time.elapsed());
+            }
             while self.request_depth < self.arguments.depth {
                 let (volume, block) = self.draw_request();
                 if self.arguments.read {
@@ -143,6 +151,34 @@ impl<'a> Driver<'a> {
             }
         }
         self.latencies.clone()
+    }
+
+    pub fn release_snapshots(&mut self) {
+        for volume in 0..self.arguments.volumes {
+            self.engine.set_layers(ReplicaId(volume), Layers::default());
+        }
+    }
+
+    /// No write may be in flight.
+    fn add_snapshot(&mut self) {
+        let Arguments { volumes, snapshot_writes, .. } = *self.arguments;
+        for (replica, &cut) in (0..volumes).map(ReplicaId).zip(&self.last_indexes) {
+            let cuts = self.engine.get_layers(replica).expect("the replica exists").get_cuts();
+            let layers = Layers::new([cuts, &[cut]].concat(), <_>::default(), <_>::default());
+            self.engine.set_layers(replica, layers);
+        }
+        self.overwrite_blocks(snapshot_writes);
+        self.wait_for_depth(0);
+    }
+
+    /// Writes `count` single blocks in each volume.
+    fn overwrite_blocks(&mut self, count: u64) {
+        let Arguments { volumes, volume_mib, aging_zipf, .. } = *self.arguments;
+        for number in 0..count * volumes {
+            let block = self.draw_slot(volume_mib * 256, aging_zipf);
+            self.start_write(number % volumes, block, 1);
+            self.wait_for_depth(255);
+        }
     }
 
     /// Returns how long opening took.
@@ -199,7 +235,7 @@ impl<'a> Driver<'a> {
     }
 
     fn prefill_volumes(&mut self) {
-        let Arguments { volumes, volume_mib, scattered_prefill, aging_writes, aging_zipf, .. } =
+        let Arguments { volumes, volume_mib, scattered_prefill, aging_writes, .. } =
             *self.arguments;
         let (block_count, step) =
             (volume_mib * 256, if scattered_prefill { 1 } else { MAX_ENTRY_BLOCKS });
@@ -211,11 +247,7 @@ impl<'a> Driver<'a> {
                 self.wait_for_depth(if scattered_prefill { 255 } else { 31 });
             }
         }
-        for number in 0..aging_writes * volumes {
-            let block = self.draw_slot(block_count, aging_zipf);
-            self.start_write(number % volumes, block, 1);
-            self.wait_for_depth(255);
-        }
+        self.overwrite_blocks(aging_writes);
     }
 
     /// Uses the light writer's volume, beyond the blocks that it writes.

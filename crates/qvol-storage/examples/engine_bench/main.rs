@@ -59,6 +59,15 @@ struct Arguments {
     aging_writes: u64,
     #[arg(long, default_value_t = 0.0)]
     aging_zipf: f64,
+    /// After filling each volume, take this many snapshots, each followed by `--snapshot-writes`.
+    #[arg(long, default_value_t = 0)]
+    snapshots: usize,
+    /// The single blocks that are overwritten in each volume after each snapshot.
+    #[arg(long, default_value_t = 10_000)]
+    snapshot_writes: u64,
+    /// Delete all snapshots when the measurement starts.
+    #[arg(long, requires = "snapshots")]
+    release: bool,
     /// The limit of each engine's files.
     #[arg(long)]
     capacity_mib: Option<u64>,
@@ -97,6 +106,9 @@ fn main() {
         let mut driver = Driver::create(directory.path(), arguments);
         barrier.wait();
         driver.run_load(Duration::from_secs_f64(arguments.warmup_seconds));
+        if arguments.release {
+            driver.release_snapshots();
+        }
         let start_cpu_time = get_machine_cpu_time();
         let latencies = driver.run_load(Duration::from_secs_f64(arguments.seconds));
         let cpu_time = get_machine_cpu_time() - start_cpu_time;
@@ -123,6 +135,12 @@ fn main() {
         results.iter().map(|result| result.0.longest_call).max().unwrap_or_default(),
         results.iter().map(|result| result.2).max().unwrap_or_default(),
     );
+    if arguments.release {
+        match results.iter().map(|result| result.0.release_time).collect::<Option<Vec<_>>>() {
+            Some(times) => println!("release: {times:.1?}"),
+            None => println!("release: not finished"),
+        }
+    }
     if arguments.light {
         let latencies: Histogram<u64> = results.iter().map(|result| result.0.light.clone()).sum();
         let [p50, p99, max] =

@@ -206,6 +206,7 @@ pub fn locate_block(
     store: &Store,
     id: qvol_core::ReplicaId,
     block: u64,
+    cut: qvol_core::LogIndex,
 ) -> BlockLocations {
     use super::map::page::{decode_runs, find_pointer};
     let locate = |address| {
@@ -229,8 +230,15 @@ pub fn locate_block(
     }
     let changes = replica.list_overlays().flat_map(|overlay| overlay.list_runs(&blocks));
     runs.extend(changes.map(|run| run.slice(&blocks)));
+    let layers = replica.get_layers();
+    runs.retain(|run| layers.is_visible(run.version, cut));
+    let top_layer = runs.iter().map(|run| layers.locate_version(run.version)).max();
+    runs.retain(|run| Some(layers.locate_version(run.version)) == top_layer);
     locations.data.extend(runs.iter().filter_map(Run::get_addresses).map(|all| locate(all.start)));
-    let tail = replica.tail.values().filter(|(_, change)| change.get_blocks().contains(&block));
+    let tail = replica
+        .tail
+        .values()
+        .filter(|(_, change)| change.get_blocks().contains(&block) && change.version <= cut);
     locations.data.extend(tail.filter_map(|(_, change)| {
         Some(locate(
             super::overlay::get_placed_addresses(change)?.start + block - change.first_block,

@@ -19,8 +19,10 @@ use super::{
     archive::ARCHIVE_ID,
     extensions::Extensions,
     map::page::PageId,
+    overlay::Overlay,
     placer::Reservations,
     purpose::{CheckpointIo, Purpose},
+    replica::Replica,
     run::{Address, Run},
     store::{Inventory, Store, StoredLayout, describe_lost_page},
     tails::Spill,
@@ -361,6 +363,8 @@ impl Checkpointer {
                 self.next_copy ^= 1;
                 running.truncated_bytes = self.plan_truncation(&running.frame, store);
                 store.space.finish_recording();
+                store.state.replicas.values_mut().for_each(Replica::publish_purged_versions);
+                store.update_layer_work();
                 store.leaks.record_checkpoint(self.closed[0].generation);
                 mem::swap(&mut store.tail_addresses, &mut running.tail_addresses);
                 running.pending_frees.holds.append(&mut running.tail_addresses);
@@ -393,6 +397,7 @@ fn build_content(
         region_count: store.space.get_region_count(),
         extensions: closed.extensions.clone(),
     };
+    layout.extensions.insert_layers(&store.state);
     layout.extensions.tail_addresses.clone_from(&running.tail_addresses);
     let mut additions =
         build_damage_mutations(mem::take(&mut running.damage).into_iter().collect());
@@ -493,10 +498,11 @@ impl Running {
         closed: &ClosedGeneration,
         store: &mut Store,
     ) -> Stage {
-        for root in outcome.roots {
+        for (root, layers) in outcome.roots {
             let replica = store.state.replicas.get_mut(&root.replica);
-            let overlay = replica.unwrap_or(store.archive.get_replica_mut()).replace_root(root);
-            self.pending_frees.overlays.push(overlay.into_runs());
+            let replica = replica.unwrap_or(store.archive.get_replica_mut());
+            let overlays = replica.replace_root(root, layers, closed.generation);
+            self.pending_frees.overlays.extend(overlays.into_iter().map(Overlay::into_runs));
         }
         // What the old trees referred to will be reused.
         store.map.advance_revision();

@@ -9,7 +9,7 @@ use qvol_core::ReplicaId;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::replica::Replica;
+use super::{replica::Replica, tree_layers::TreeLayers};
 use crate::{
     mutation::{Mutation, ReplicaMutation},
     state::State,
@@ -21,6 +21,8 @@ use crate::{
 pub enum Feature {
     /// Some blocks are still in the files of the sparse layout.
     Import,
+    /// Some trees have several versions of a block.
+    Layers,
 }
 
 /// What a checkpoint stores for one replica's root, beside the pointer.
@@ -41,6 +43,9 @@ pub struct Extensions {
     pub features: BTreeSet<Feature>,
     /// Only for the roots that have a field.
     pub roots: BTreeMap<ReplicaId, RootFields>,
+    /// Only for the trees that are not flat.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub layers: BTreeMap<ReplicaId, TreeLayers>,
     /// The blocks of the spilled payloads, in the order of their entries. See [`super::tails`].
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tail_addresses: Vec<std::ops::Range<u64>>,
@@ -57,12 +62,23 @@ impl Extensions {
         Self {
             features: BTreeSet::from_iter((!roots.is_empty()).then_some(Feature::Import)),
             roots,
-            tail_addresses: Vec::new(),
+            ..Self::default()
         }
+    }
+
+    /// Adds what belongs to the current roots of `state`, which a write-back has replaced since [`Self::new`].
+    pub fn insert_layers(&mut self, state: &State<Replica>) {
+        let trees = state.replicas.iter().map(|(id, replica)| (*id, replica.get_tree_layers()));
+        self.layers =
+            trees.filter(|(_, it)| !it.is_flat()).map(|(id, it)| (id, it.clone())).collect();
+        self.features.extend((!self.layers.is_empty()).then_some(Feature::Layers));
     }
 
     /// Completes `state`, which the mutations of the same checkpoint have built.
     pub fn restore(&self, state: &mut State<Replica>) {
+        for (&id, layers) in &self.layers {
+            state.replicas.entry(id).and_modify(|replica| replica.restore_layers(layers.clone()));
+        }
         for (&id, fields) in &self.roots {
             if let Some(cursor) = fields.import_cursor {
                 state.apply(Mutation::Replica(id, ReplicaMutation::AdvanceImport(cursor)), 0);

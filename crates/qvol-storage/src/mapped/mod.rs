@@ -26,6 +26,8 @@ mod staging;
 pub(crate) mod store;
 mod tails;
 mod transaction;
+mod tree_layers;
+mod view;
 mod write_back;
 
 #[cfg(feature = "simulation")]

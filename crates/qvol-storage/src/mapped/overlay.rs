@@ -1,4 +1,4 @@
-//! One generation's changes to one replica: applied in memory, but not yet in its map.
+//! One generation's changes to one layer of one replica: applied in memory, but not yet in its map.
 
 use std::{
     collections::{BTreeMap, btree_map},
@@ -63,7 +63,7 @@ impl Overlay {
         }
     }
 
-    fn insert(&mut self, run: Run) {
+    pub fn insert(&mut self, run: Run) {
         let last = self.runs.range_mut(..run.blocks.end).next_back().map(|(_, last)| last);
         match last.filter(|last| last.blocks.end > run.blocks.start) {
             None => self.insert_disjoint(run),

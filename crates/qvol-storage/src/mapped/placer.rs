@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, mem, ops::Range};
 
-use qvol_core::{BLOCK_SIZE, BlockData, Priority, ReplicaId, WalPosition};
+use qvol_core::{BLOCK_SIZE, BlockData, LogIndex, Priority, ReplicaId, WalPosition};
 use rangemap::RangeSet;
 
 use super::{
@@ -15,6 +15,7 @@ use super::{
     run::{Address, Content},
     staging::StagedWriter,
     store::Store,
+    view::View,
 };
 use crate::{
     buffer::Arena,
@@ -71,7 +72,7 @@ impl Placer {
         change: &mut Change,
         is_queue_long: bool,
     ) -> bool {
-        let blocks = change.get_blocks();
+        let (blocks, version) = (change.get_blocks(), change.version);
         let Some(payload) = change.get_payload_mut() else { return false };
         let key = StagingKey::new(replica, blocks.start, &payload.bytes);
         if let Some((bytes, placement)) = self.stager.take_payload(key) {
@@ -86,7 +87,7 @@ impl Placer {
             } else if block_count >= self.min_extent_blocks {
                 self.place_extent(store, replica, block_count)
             } else if is_queue_long {
-                self.place_first_write(store, replica, blocks)
+                self.place_first_write(store, replica, blocks, version)
             } else {
                 None
             };
@@ -214,10 +215,11 @@ impl Placer {
         store: &mut Store,
         id: ReplicaId,
         blocks: Range<u64>,
+        version: LogIndex,
     ) -> Option<Address> {
         let block_count = blocks.end - blocks.start;
         if !store.space.can_spare(&store.allocator, block_count)
-            || count_stored_blocks(store, id, blocks).ok()? > 0
+            || count_stored_blocks(store, id, blocks, version).ok()? > 0
         {
             return None;
         }
@@ -231,36 +233,38 @@ impl Placer {
     }
 }
 
-/// Returns how many of `blocks` hold data, so that a write through the WAL needs no space for them.
+/// Returns how many of `blocks` hold data in the layer of `version`, so that a write through the WAL needs no space for them.
 fn count_stored_blocks(
     store: &mut Store,
     id: ReplicaId,
     blocks: Range<u64>,
+    version: LogIndex,
 ) -> Result<u64, MissingPage> {
     let Some(replica) = store.state.get_replica(id) else { return Ok(0) };
-    let runs = replica.resolve_blocks(&mut store.map, blocks)?;
+    let runs = replica.resolve_blocks(&mut store.map, blocks, View::Layer(version))?;
     let data_runs = runs.iter().filter(|run| !run.is_in_sparse_file());
     Ok(data_runs.map(|run| run.get_data_block_count()).sum())
 }
 
-/// Whether the disk has room for data in each of `writes`. Blocks that hold data need none, and the
-/// others may take `free_count` blocks.
+/// Whether the disk has room for data in each of `writes`, which have versions. Blocks that hold data in
+/// the same layer need none, and the others may take `free_count` blocks.
 pub fn has_room_for_writes(
     store: &mut Store,
     id: ReplicaId,
-    writes: impl Iterator<Item = Range<u64>> + Clone,
+    writes: impl Iterator<Item = (Range<u64>, LogIndex)> + Clone,
     free_count: u64,
 ) -> Result<bool, MissingPage> {
-    let mut new_count: u64 = writes.clone().map(|blocks| blocks.end - blocks.start).sum();
+    let mut new_count: u64 = writes.clone().map(|(blocks, _)| blocks.end - blocks.start).sum();
     if new_count > free_count && !store.space.is_exhausted(&store.allocator) {
-        for blocks in writes {
-            new_count -= count_stored_blocks(store, id, blocks)?;
+        for (blocks, version) in writes {
+            new_count -= count_stored_blocks(store, id, blocks, version)?;
         }
     }
     Ok(new_count <= free_count)
 }
 
-/// Whether the map has room to grow by a discard of `blocks`, or the discard frees more than that.
+/// Whether the map has room to grow by a discard of `blocks`, or the discard frees more than that. One
+/// that only hides the data of a snapshot is accepted too: the map's reserve has a run for each data block.
 pub fn has_room_for_discard(
     store: &mut Store,
     id: ReplicaId,
@@ -272,8 +276,12 @@ pub fn has_room_for_discard(
     };
     while !blocks.is_empty() {
         let runs;
-        (runs, blocks.start) =
-            replica.resolve_prefix(&mut store.map, blocks.clone(), Detail::Allocation)?;
+        (runs, blocks.start) = replica.resolve_prefix(
+            &mut store.map,
+            blocks.clone(),
+            View::LIVE,
+            Detail::Allocation,
+        )?;
         if runs.iter().any(|run| run.content != Content::Zero) {
             return Ok(true);
         }

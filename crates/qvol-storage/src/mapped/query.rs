@@ -18,8 +18,9 @@ use super::{
     purpose::{Purpose, QueryIo},
     replica::{Detail, Replica},
     run::{Content, Run, build_read, is_adjacent},
-    scan::{self, Scan},
+    scan::{self, Scan, Scope},
     store::Store,
+    view::View,
 };
 use crate::{
     DiskError, DiskResult, Response,
@@ -74,7 +75,11 @@ impl PendingQuery {
         self.revision == store.map.get_revision()
             || self.read_data.iter().all(|(index, _)| {
                 let run = &self.runs[*index];
-                let parts = replica.resolve_blocks(&mut store.map, run.blocks.clone());
+                let parts = replica.resolve_blocks(
+                    &mut store.map,
+                    run.blocks.clone(),
+                    View::Layer(run.version),
+                );
                 parts.is_ok_and(|parts| parts.iter().all(|part| *part == run.slice(&part.blocks)))
             })
     }
@@ -126,8 +131,7 @@ impl Queries {
         if query.is_start_of_full_scan() {
             store.map.get_cache_mut().remove_replicas(&[replica].into());
         }
-        let (blocks, detail) = scan::get_scope(&query);
-        let is_read = detail == Detail::Values;
+        let (is_read, blocks, cut) = (query.is_block_read(), query.get_blocks(), query.get_cut());
         let query_key = self.pending.insert(PendingQuery {
             token,
             replica,
@@ -143,8 +147,8 @@ impl Queries {
             has_failed: false,
         });
         self.evaluate(store, query_key);
-        if is_read && blocks.end - blocks.start > MAX_CACHED_READ_BLOCKS {
-            self.read_map_ahead(store, replica, blocks);
+        if is_read && blocks.end.saturating_sub(blocks.start) > MAX_CACHED_READ_BLOCKS {
+            self.read_map_ahead(store, replica, blocks, View::Cut(cut));
         }
     }
 
@@ -165,14 +169,15 @@ impl Queries {
     }
 
     /// Keeps the map loaded ahead of a large read of `blocks`, if that follows the last one.
-    fn read_map_ahead(&mut self, store: &mut Store, id: ReplicaId, blocks: Range<u64>) {
+    fn read_map_ahead(&mut self, store: &mut Store, id: ReplicaId, blocks: Range<u64>, view: View) {
         const STEP_BLOCKS: u64 = READAHEAD_BLOCKS / 8;
         let Some(replica) = store.state.replicas.get_mut(&id) else { return };
         let last_end = mem::replace(&mut replica.read_end_block, blocks.end);
         if last_end.abs_diff(blocks.start) < READAHEAD_BLOCKS / 2
             && blocks.start / STEP_BLOCKS != blocks.end / STEP_BLOCKS
         {
-            let scope = (blocks.end..blocks.end.saturating_add(READAHEAD_BLOCKS), Detail::Values);
+            let blocks = blocks.end..blocks.end.saturating_add(READAHEAD_BLOCKS);
+            let scope = Scope { blocks, view, detail: Detail::Values };
             for page in
                 scan::list_missing_pages(replica, &mut store.map, scope, READAHEAD_PAGE_COUNT)
             {
@@ -189,19 +194,23 @@ impl Queries {
         let Some(replica) = replica.filter(|_| pending.accepts_damage || !is_defective) else {
             return self.finish(query_key, Err(StorageError::Unavailable));
         };
+        if !pending.query.has_valid_cuts(replica.get_layers()) {
+            return self.finish(query_key, Err(StorageError::Busy));
+        }
         match scan::scan_query(replica, &mut store.map, &pending.query) {
-            Ok(Scan::Extents(extents)) => self.finish(query_key, Ok(QueryResult::Extents(extents))),
+            Ok(Scan::Finished(result)) => self.finish(query_key, Ok(result)),
             Ok(Scan::Runs(runs, next_block)) => {
                 (pending.runs, pending.next_block) = (runs, next_block);
                 pending.revision = store.map.get_revision();
                 self.read_runs(store, query_key);
             }
             Err(page) => {
-                let ((blocks, detail), priority) =
-                    (scan::get_scope(&pending.query), pending.priority);
-                let is_status = detail == Detail::Allocation;
+                let (mut scope, priority) =
+                    (scan::get_scope(&pending.query, replica.get_layers()), pending.priority);
+                let is_status =
+                    matches!(scope.detail, Detail::Allocation | Detail::NewerOrCorrupt(_));
                 let count = if is_status { EXTENTS_PAGE_COUNT } else { READAHEAD_PAGE_COUNT };
-                let scope = (page.end_block..blocks.end, detail);
+                scope.blocks.start = page.end_block;
                 let later_pages =
                     scan::list_missing_pages(replica, &mut store.map, scope, count - 1);
                 for page in [page].into_iter().chain(later_pages) {
@@ -356,9 +365,13 @@ impl Queries {
                 None => runs.push(convert_run(run)),
             }
         }
-        let result = match pending.query {
-            Query::Blocks(_) => QueryResult::Blocks(runs),
-            _ => QueryResult::Changes { runs, next_block: pending.next_block },
+        let result = match pending.query.is_block_read() {
+            true => QueryResult::Blocks(runs),
+            false => {
+                // A corrupt block splits its run, whose rest may then start after a run of another layer.
+                runs.sort_by_key(|run| (run.first_block, run.version));
+                QueryResult::Changes { runs, next_block: pending.next_block }
+            }
         };
         self.finish(query_key, Ok(result));
     }
@@ -373,8 +386,13 @@ impl Queries {
 fn is_in_tree(store: &mut Store, page: &MissingPage) -> bool {
     let block = page.subtree.pointer.first_block;
     store.state.get_replica(page.subtree.replica).is_some_and(|replica| {
-        let result =
-            store.map.list_runs(replica.root, block..block + 1, |_, _| None, &mut Vec::new());
+        let result = store.map.list_runs(
+            replica.root,
+            block..block + 1,
+            (View::LIVE, replica.get_layers()),
+            |_, _| None,
+            &mut Vec::new(),
+        );
         result.is_err_and(|missing| missing.id == page.id)
     })
 }

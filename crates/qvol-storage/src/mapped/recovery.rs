@@ -132,6 +132,8 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
         requests: Vec::new(),
         defects: Vec::new(),
         salvaged_losses: Vec::new(),
+        has_layer_work: false,
+        deferred_discard_count: 0,
     };
     if let Some((file, bytes)) = list_missing_bytes(region_count, &file_lengths).next() {
         let Range { start, end } = bytes;
@@ -145,6 +147,7 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
     load_groups(disk, &mut store, placed_addresses)?;
     let holds = restore_holds(&mut store);
     store.update_page_reserve();
+    store.update_layer_work();
     let defective_ranges = keeps_wal.then_some(defective_ranges);
     Ok(Recovered { store, wal, defective_ranges, checkpoint, holds, file_lengths })
 }

@@ -1,13 +1,19 @@
 //! One replica in memory: its tail, and its blocks as overlays on top of its map.
 
-use std::ops::{Deref, DerefMut, Range};
+use std::{
+    collections::BTreeMap,
+    ops::{Deref, DerefMut, Range},
+};
 
 use qvol_core::{BLOCK_BYTES, Layers, LogIndex, ReplicaId, WalPosition};
+use rangemap::RangeSet;
 
 use super::{
     map::{Map, MissingPage, Subtree, page::Pointer},
     overlay::{Overlay, get_placed_addresses},
     run::{Address, Content, Run, merge_runs},
+    tree_layers::{TreeLayers, retain_released},
+    view::{View, flatten_runs, group_by_layer, is_disjoint, sort_runs},
 };
 use crate::{
     import::{SparseSource, assign_sparse_address, merge_source_runs},
@@ -26,17 +32,33 @@ pub enum Detail {
     Allocation,
     /// Only the blocks above this version.
     NewerThan(LogIndex),
+    /// Only the blocks above this version, and the corrupt ones, whose version a lost page has lowered.
+    NewerOrCorrupt(LogIndex),
+}
+
+struct LayerOverlay {
+    generation: Generation,
+    /// The index of the layer whose changes it takes, until the layers change.
+    open_layer: Option<usize>,
+    overlay: Overlay,
 }
 
 #[derive(Default)]
 pub struct Replica {
     log: ReplicaLog,
     pub root: Subtree,
-    pub layers: Layers,
+    layers: Layers,
+    tree_layers: TreeLayers,
+    /// The changes of the layers that are not written back, oldest first.
+    layer_changes: Vec<(Generation, Layers)>,
+    /// Those that a checkpoint has stored.
+    purged_versions: RangeSet<LogIndex>,
+    /// The deferred discards of `tree_layers`, by layer.
+    discard_overlays: Vec<Overlay>,
     /// It lies below the tree, until the replica is imported.
     pub source: Option<Box<SparseSource>>,
     /// Oldest first, and only for generations that changed the replica.
-    overlays: Vec<(Generation, Overlay)>,
+    overlays: Vec<LayerOverlay>,
     /// `clear_damage` accepted the loss of any page up to this number.
     pub salvaged_number: Option<u32>,
     /// The end of the last extent that a large write got.
@@ -65,16 +87,31 @@ impl ReplicaState for Replica {
     }
 
     fn insert_change(&mut self, change: &Change, generation: Generation, _: WalPosition) {
-        if self.overlays.last().is_none_or(|(last, _)| *last != generation) {
-            self.overlays.push((generation, Overlay::default()));
-        }
-        let overlay = &mut self.overlays.last_mut().expect("an overlay was just ensured").1;
+        let Some(layer) = self.layers.find_layer(change.version) else { return };
+        let is_open =
+            |it: &LayerOverlay| it.generation == generation && it.open_layer == Some(layer);
+        let index = self.overlays.iter().rposition(is_open).unwrap_or_else(|| {
+            let overlay = Overlay::default();
+            self.overlays.push(LayerOverlay { generation, open_layer: Some(layer), overlay });
+            self.overlays.len() - 1
+        });
+        let overlay = &mut self.overlays[index].overlay;
         overlay.insert_change(assign_sparse_address(change).as_ref().unwrap_or(change));
-        SparseSource::apply_change(&mut self.source, change);
+        // The source is in the first layer.
+        if layer == 0 {
+            SparseSource::apply_change(&mut self.source, change);
+        }
+    }
+
+    fn set_layers(&mut self, layers: Layers, generation: Generation) {
+        self.overlays.iter_mut().for_each(|overlay| overlay.open_layer = None);
+        retain_released(&mut self.purged_versions, &layers);
+        self.layer_changes.push((generation, layers.clone()));
+        self.layers = layers;
     }
 
     fn get_oldest_generation(&self) -> Option<Generation> {
-        Some(self.overlays.first()?.0)
+        Some(self.overlays.first()?.generation)
     }
 
     fn apply_to_layout(&mut self, mutation: ReplicaMutation) {
@@ -92,16 +129,93 @@ impl ReplicaState for Replica {
 }
 
 impl Replica {
-    pub fn get_overlay(&self, generation: Generation) -> Option<&Overlay> {
-        self.overlays.iter().find(|(other, _)| *other == generation).map(|(_, overlay)| overlay)
+    pub fn get_layers(&self) -> &Layers {
+        &self.layers
+    }
+
+    pub fn get_tree_layers(&self) -> &TreeLayers {
+        &self.tree_layers
+    }
+
+    pub fn get_purged_versions(&self) -> &RangeSet<LogIndex> {
+        &self.purged_versions
+    }
+
+    /// Follows a checkpoint of the current root.
+    pub fn publish_purged_versions(&mut self) {
+        self.purged_versions.clone_from(&self.tree_layers.purged_versions);
+        for (_, layers) in &self.layer_changes {
+            retain_released(&mut self.purged_versions, layers);
+        }
+    }
+
+    /// Takes what a checkpoint has stored with the root.
+    pub fn restore_layers(&mut self, tree_layers: TreeLayers) {
+        self.layers = tree_layers.layers.clone();
+        self.replace_tree_layers(tree_layers);
+        self.publish_purged_versions();
+    }
+
+    fn replace_tree_layers(&mut self, tree_layers: TreeLayers) {
+        let mut overlays = BTreeMap::<_, Overlay>::new();
+        for (blocks, version) in tree_layers.deferred_discards.iter().cloned() {
+            let layer = tree_layers.layers.locate_version(version);
+            overlays.entry(layer).or_default().insert(Run::new_zero(blocks, version));
+        }
+        (self.discard_overlays, self.tree_layers) = (overlays.into_values().collect(), tree_layers);
+    }
+
+    /// A damaged replica's purge may wait for an unreadable page for ever.
+    pub fn has_layer_work(&self) -> bool {
+        !self.layer_changes.is_empty()
+            || (self.tree_layers.has_pending_work() && self.damage.is_none())
+    }
+
+    fn list_layer_changes(&self, generation: Generation) -> impl Iterator<Item = &Layers> {
+        self.layer_changes.iter().filter(move |it| it.0 <= generation).map(|(_, layers)| layers)
+    }
+
+    pub fn needs_write_back(&self, generation: Generation) -> bool {
+        self.get_oldest_generation() == Some(generation)
+            || self.list_layer_changes(generation).next().is_some()
+            || (self.tree_layers.has_pending_work() && self.damage.is_none())
+    }
+
+    pub fn is_flat_through(&self, generation: Generation) -> bool {
+        self.tree_layers.is_flat() && self.list_layer_changes(generation).next().is_none()
+    }
+
+    /// Returns the layers with which `generation` is written back, unless it needs none.
+    pub fn plan_layers(&self, generation: Generation) -> Option<TreeLayers> {
+        if self.is_flat_through(generation) {
+            return None;
+        }
+        let mut tree_layers = self.tree_layers.clone();
+        for layers in self.list_layer_changes(generation) {
+            tree_layers.adopt_layers(&self.root.pointer, layers);
+        }
+        tree_layers.start_purge();
+        Some(tree_layers)
+    }
+
+    /// Returns the overlays that the write-back of `generation` merges, oldest first.
+    pub fn list_overlays_through(&self, generation: Generation) -> impl Iterator<Item = &Overlay> {
+        let overlays = self.overlays.iter().take_while(move |it| it.generation <= generation);
+        self.discard_overlays.iter().chain(overlays.map(|it| &it.overlay))
+    }
+
+    /// Counts the runs that `generation` has added.
+    pub fn count_changes(&self, generation: Generation) -> usize {
+        let overlays = self.overlays.iter().filter(|it| it.generation == generation);
+        overlays.map(|it| it.overlay.get_run_count()).sum()
     }
 
     pub fn list_overlays(&self) -> impl Iterator<Item = &Overlay> {
-        self.overlays.iter().map(|(_, overlay)| overlay)
+        self.list_overlays_through(Generation::MAX)
     }
 
     pub fn list_overlays_mut(&mut self) -> impl Iterator<Item = &mut Overlay> {
-        self.overlays.iter_mut().map(|(_, overlay)| overlay)
+        self.overlays.iter_mut().map(|it| &mut it.overlay)
     }
 
     pub fn has_overlay(&self) -> bool {
@@ -129,28 +243,46 @@ impl Replica {
         self.list_overlays().flat_map(|overlay| overlay.list_runs(&(0..u64::MAX)))
     }
 
-    /// Switches to the tree that includes the overlay of the oldest generation, and returns that overlay.
-    pub fn replace_root(&mut self, root: Subtree) -> Overlay {
+    /// Switches to the tree that includes `generation`, and returns that generation's overlays.
+    pub fn replace_root(
+        &mut self,
+        root: Subtree,
+        layers: TreeLayers,
+        generation: Generation,
+    ) -> Vec<Overlay> {
         self.root = root;
-        self.overlays.remove(0).1
+        self.replace_tree_layers(layers);
+        self.layer_changes.retain(|it| it.0 > generation);
+        self.overlays
+            .extract_if(.., |it| it.generation <= generation)
+            .map(|it| it.overlay)
+            .collect()
     }
 
-    /// Whether a block in an overlay overwrites a stored one is unknown until the write-back.
-    pub fn estimate_data_block_count(&self) -> u64 {
-        let counts = self.list_overlays().map(Overlay::get_data_block_count);
-        let source_bytes = self.source.as_ref().map_or(0, |source| source.get_data_bytes());
-        counts.fold(self.root.pointer.data_block_count, u64::max) + source_bytes / BLOCK_BYTES
+    /// Returns the data blocks of each layer. Whether a block in an overlay overwrites a stored one
+    /// is unknown until the write-back.
+    pub fn estimate_data_block_counts(&self) -> Vec<u64> {
+        let mut counts = self.tree_layers.count_blocks(&self.root.pointer, &self.layers);
+        for overlay in self.list_overlays() {
+            let run = overlay.list_runs(&(0..u64::MAX)).next();
+            if let Some(layer) = run.map(|run| self.layers.locate_version(run.version)) {
+                counts[layer] = counts[layer].max(overlay.get_data_block_count());
+            }
+        }
+        counts[0] += self.source.as_ref().map_or(0, |source| source.get_data_bytes()) / BLOCK_BYTES;
+        counts
     }
 
-    /// Returns the current values of a non-empty prefix of `blocks`, and the prefix's end. Blocks
+    /// Returns the values in `view` of a non-empty prefix of `blocks`, and the prefix's end. Blocks
     /// that were never written have no run.
     pub fn resolve_prefix(
         &self,
         map: &mut Map,
         blocks: Range<u64>,
+        view: View,
         detail: Detail,
     ) -> Result<(Vec<Run>, u64), MissingPage> {
-        let (mut runs, end) = self.list_stored_runs(map, blocks.clone(), detail)?;
+        let (mut runs, end) = self.list_stored_runs(map, blocks.clone(), view, detail)?;
         let blocks = blocks.start..end;
         for overlay in self.list_overlays() {
             let mut changes = overlay.list_runs(&blocks).peekable();
@@ -158,10 +290,19 @@ impl Replica {
                 continue;
             }
             let first_changes = changes.by_ref().take(MAX_OVERLAY_RUN_COUNT);
-            runs = merge_runs(runs, first_changes.map(|run| run.slice(&blocks)));
-            if let Some(next) = changes.next() {
-                return self.resolve_prefix(map, blocks.start..next.blocks.start, detail);
+            let accepted =
+                first_changes.filter(|run| view.accepts_version(&self.layers, run.version));
+            match (view, accepted.map(|run| run.slice(&blocks))) {
+                (View::AllLayers, parts) => runs.extend(parts),
+                (_, parts) => runs = merge_runs(runs, parts),
             }
+            if let Some(next) = changes.next() {
+                return self.resolve_prefix(map, blocks.start..next.blocks.start, view, detail);
+            }
+        }
+        if view == View::AllLayers {
+            runs = group_by_layer(runs, &self.layers, |_, _| {}).into_values().flatten().collect();
+            sort_runs(&mut runs);
         }
         Ok((runs, end))
     }
@@ -171,35 +312,50 @@ impl Replica {
         &self,
         map: &mut Map,
         mut blocks: Range<u64>,
+        view: View,
         mut detail: Detail,
     ) -> Result<(Vec<Run>, u64), MissingPage> {
         let (mut source_runs, mut runs) = (Vec::new(), Vec::new());
         if let Some(source) = &self.source {
             (source_runs, blocks.end) =
                 source.list_runs(self.root.replica, map, blocks.clone(), detail)?;
+            source_runs.retain(|run| view.accepts_version(&self.layers, run.version));
         }
         // The merge needs the tree's versions.
         if detail == Detail::Allocation && !source_runs.is_empty() {
             detail = Detail::Values;
         }
-        let summarize = |pointer: &Pointer, range| self.summarize(pointer, range, &blocks, detail);
-        let end = map.list_runs(self.root, blocks.clone(), summarize, &mut runs)?;
+        let summarize =
+            |pointer: &Pointer, range| self.summarize(pointer, range, &blocks, view, detail);
+        let end =
+            map.list_runs(self.root, blocks.clone(), (view, &self.layers), summarize, &mut runs)?;
+        if view != View::AllLayers && !is_disjoint(&runs) {
+            runs = flatten_runs(runs, |_, _| {});
+        }
         if !source_runs.is_empty() {
             let source_runs = source_runs.into_iter().take_while(|run| run.blocks.start < end);
-            runs = merge_source_runs(source_runs.map(|run| run.split_at(end).0).collect(), runs);
+            let is_above_source = |run: &mut Run| {
+                view == View::AllLayers && self.layers.locate_version(run.version) > 0
+            };
+            let upper_runs = Vec::from_iter(runs.extract_if(.., is_above_source));
+            let source_runs = source_runs.map(|run| run.split_at(end).0).collect();
+            runs = merge_source_runs(source_runs, flatten_runs(runs, |_, _| {}));
+            runs.extend(upper_runs);
         }
         Ok((runs, end))
     }
 
-    /// Returns runs that cover exactly `blocks`, which are few.
+    /// Returns runs that cover exactly `blocks`, which are few. `view` is not that of all layers.
     pub fn resolve_blocks(
         &self,
         map: &mut Map,
         blocks: Range<u64>,
+        view: View,
     ) -> Result<Vec<Run>, MissingPage> {
         let (mut runs, mut start) = (Vec::new(), blocks.start);
         while start < blocks.end {
-            let (mut more, end) = self.resolve_prefix(map, start..blocks.end, Detail::Values)?;
+            let (mut more, end) =
+                self.resolve_prefix(map, start..blocks.end, view, Detail::Values)?;
             if more.iter().map(Run::get_block_count).sum::<u64>() < end - start {
                 more = merge_runs([Run::new_zero(start..end, 0)], more);
             }
@@ -220,6 +376,7 @@ impl Replica {
         pointer: &Pointer,
         range: Range<u64>,
         blocks: &Range<u64>,
+        view: View,
         detail: Detail,
     ) -> Option<Pointer> {
         let blocks = blocks.start..blocks.end.min(range.end);
@@ -227,12 +384,33 @@ impl Replica {
         let hides_pointer = |overlay: &Overlay| {
             let mut runs = overlay.list_runs(&blocks).take(MAX_OVERLAY_RUN_COUNT);
             let extend = |end, run: &Run| {
-                (run.blocks.start <= end && is_newer(run)).then_some(run.blocks.end)
+                (run.blocks.start <= end
+                    && is_newer(run)
+                    && view.accepts_version(&self.layers, run.version))
+                .then_some(run.blocks.end)
             };
             runs.try_fold(blocks.start, extend) >= Some(blocks.end)
         };
-        if matches!(detail, Detail::NewerThan(version) if pointer.max_version <= version)
-            || self.list_overlays().any(hides_pointer)
+        // The tree may have a higher version of its blocks.
+        let has_corrupt_run = |overlay: &Overlay| {
+            overlay
+                .list_runs(&blocks)
+                .take(MAX_OVERLAY_RUN_COUNT)
+                .any(|run| run.content == Content::Corrupt)
+        };
+        let versions = view.get_versions(&self.layers);
+        let is_too_old = match detail {
+            Detail::NewerThan(version) => pointer.max_version <= version,
+            Detail::NewerOrCorrupt(version) => {
+                pointer.max_version <= version
+                    && !pointer.has_corrupt_block
+                    && !self.list_overlays().any(has_corrupt_run)
+            }
+            Detail::Values | Detail::Allocation => false,
+        };
+        if is_too_old
+            || pointer.max_version < *versions.start()
+            || (view != View::AllLayers && self.list_overlays().any(hides_pointer))
         {
             return Some(Pointer::default());
         }
@@ -240,11 +418,21 @@ impl Replica {
             let mut runs = overlay.list_runs(&blocks);
             runs.by_ref().take(MAX_OVERLAY_RUN_COUNT).all(is_newer) && runs.next().is_none()
         };
+        let is_all_in_view = || {
+            *versions.start() == 1
+                && pointer.max_version <= *versions.end()
+                && !pointer.page.is_some_and(|id| id.has_overlapping_runs())
+                && self
+                    .layers
+                    .get_dead_versions()
+                    .first()
+                    .is_none_or(|it| it.start > pointer.max_version)
+        };
         let content = match pointer.data_block_count {
             _ if detail != Detail::Allocation => return None,
             0 if !pointer.has_corrupt_block => Content::Zero,
             // It stands for data: it is not zero, and any newer run replaces it.
-            count if count == range.end - range.start => Content::Corrupt,
+            count if count == range.end - range.start && is_all_in_view() => Content::Corrupt,
             _ => return None,
         };
         (self.list_overlays().all(has_only_newer_runs))

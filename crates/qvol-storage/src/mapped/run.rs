@@ -67,8 +67,11 @@ impl Run {
 
     /// Whether this value replaces `earlier`: by version, and at equal versions unless it is corrupt.
     pub fn supersedes(&self, earlier: &Self) -> bool {
-        let get_rank = |run: &Self| (run.version, !matches!(run.content, Content::Corrupt));
-        get_rank(self) >= get_rank(earlier)
+        self.get_rank() >= earlier.get_rank()
+    }
+
+    pub fn get_rank(&self) -> (LogIndex, bool) {
+        (self.version, !matches!(self.content, Content::Corrupt))
     }
 
     /// Whether this value replaces every value of at most `version`.

@@ -32,6 +32,9 @@ const MAX_PUNCHED_REGION_COUNT: u64 = 1024;
 const MAX_EMBEDDED_BLOCK_COUNT: u64 = 256;
 /// An import leaves this fraction of the WAL's size to the file system, instead of all of it.
 const IMPORT_HEADROOM_DIVISOR: u64 = 8;
+/// A slice of a purge takes this fraction of the WAL's size or of the free space, and up to so many pages.
+const SLICE_DIVISOR: u64 = 16;
+const MAX_SLICE_PAGE_COUNT: u64 = 2048;
 const MAX_GROUP_READ_COUNT: usize = 32;
 const EVICTION_STEP_COUNT: usize = 8;
 
@@ -133,6 +136,14 @@ impl Space {
         let wal_block_count = self.wal_bytes / BLOCK_BYTES;
         self.page_reserve_count =
             page_count.min(2 * wal_block_count) + wal_block_count / 8 + replica_count as u64;
+    }
+
+    /// Returns how many pages the purges of one write-back may replace, and likewise its large discards.
+    /// A generation's own changes need under half of the page reserve, so these fit in the rest.
+    pub fn count_slice_pages(&self, allocator: &Allocator) -> usize {
+        let free_count = allocator.get_loaded().block_count / SLICE_DIVISOR;
+        (self.wal_bytes / BLOCK_BYTES / SLICE_DIVISOR).min(free_count).min(MAX_SLICE_PAGE_COUNT)
+            as usize
     }
 
     pub fn get_disk_space(&self, allocator: &Allocator) -> DiskSpace {

@@ -83,6 +83,10 @@ pub struct Store {
     pub defects: Vec<(ReplicaId, String)>,
     /// It also has these lost pages replaced, so that they cause no damage once the salvage ends.
     pub salvaged_losses: Vec<Subtree>,
+    /// Some replica needs a write-back for its layers, even if no block changes.
+    pub has_layer_work: bool,
+    /// Of all replicas.
+    pub deferred_discard_count: usize,
 }
 
 pub fn describe_lost_page(subtree: &Subtree) -> String {
@@ -120,6 +124,13 @@ impl Store {
     pub fn report_disk_defect(&mut self, reason: &str) {
         let replicas = self.state.replicas.iter().filter(|(_, replica)| replica.damage.is_none());
         self.defects.extend(replicas.map(|(id, _)| (*id, reason.into())));
+    }
+
+    pub fn update_layer_work(&mut self) {
+        let replicas = || self.state.replicas.values();
+        self.has_layer_work = replicas().any(Replica::has_layer_work);
+        self.deferred_discard_count =
+            replicas().map(|it| it.get_tree_layers().deferred_discards.len()).sum();
     }
 
     pub fn update_page_reserve(&mut self) {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, MAX_ENTRY_BLOCKS, ReplicaId};
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, LogIndex, MAX_ENTRY_BLOCKS, ReplicaId};
 
 use super::{
     allocator::{
@@ -26,6 +26,7 @@ use super::{
     purpose::CheckpointIo,
     run::{Address, Content, Replaced, Run, build_read, is_adjacent, push_run},
     store::Inventory,
+    tree_layers::TreeLayers,
 };
 use crate::{Buffer, FileId, Request};
 
@@ -37,7 +38,7 @@ const MAX_SKIPPED_GAP_COUNT: usize = 512;
 /// What a write-back changes, once its writes are durable.
 #[derive(Default)]
 pub struct Outcome {
-    pub roots: Vec<Subtree>,
+    pub roots: Vec<(Subtree, TreeLayers)>,
     /// Its leaked blocks are only those of this write-back.
     pub inventory: Inventory,
     /// By group: addresses, and whether the maps refer to them now.
@@ -102,8 +103,8 @@ impl Changes {
         &self.outcome.inventory.garbage
     }
 
-    pub fn add_root(&mut self, root: Subtree) {
-        self.outcome.roots.push(root);
+    pub fn add_root(&mut self, root: Subtree, layers: TreeLayers) {
+        self.outcome.roots.push((root, layers));
     }
 
     pub fn get_queued_count(&self) -> usize {
@@ -186,6 +187,15 @@ pub struct Writer<'a> {
     pub map: &'a mut Map,
     pub allocator: &'a mut Allocator,
     pub may_overwrite: bool,
+    /// See [`Map::get_substitute`].
+    pub lost_version: LogIndex,
+}
+
+impl<'a> Writer<'a> {
+    /// Returns one for work that belongs to no tree.
+    pub fn new(changes: &'a mut Changes, map: &'a mut Map, allocator: &'a mut Allocator) -> Self {
+        Self { changes, map, allocator, may_overwrite: false, lost_version: 1 }
+    }
 }
 
 impl Writer<'_> {
@@ -200,8 +210,7 @@ impl Writer<'_> {
         let Some(node) = self.take_stored_node(&subtree, 0..0, true) else { return false };
         self.changes.outcome.inventory.garbage.remove(index);
         match node {
-            Node::Leaf(runs) => (runs.iter().filter_map(Run::get_addresses))
-                .for_each(|addresses| self.changes.record_usage(addresses, false)),
+            Node::Leaf(runs) => runs.into_iter().for_each(|run| self.free_run(run)),
             Node::Interior(pointers) => (pointers.into_iter().rev())
                 .for_each(|pointer| self.discard_subtree(subtree.get_child(pointer))),
         }
@@ -243,7 +252,7 @@ impl Writer<'_> {
         let Some(id) = pointer.page else {
             return pointer.get_uniform_run(blocks.clone()).map(build_uniform);
         };
-        let node = if let Some(substitute) = self.map.get_substitute(&pointer) {
+        let node = if let Some(substitute) = self.map.get_substitute(&pointer, self.lost_version) {
             // Its own block stays used too, in case that is what fails.
             self.changes.outcome.inventory.leaked_block_count +=
                 pointer.data_block_count + id.get_copy_count() as u64;
@@ -313,7 +322,7 @@ impl Transaction for Writer<'_> {
     fn prefetch_node(&mut self, subtree: &Subtree) {
         if let Some(id) = subtree.pointer.page
             && self.map.get_page(subtree.replica, id).is_none()
-            && self.map.get_substitute(&subtree.pointer).is_none()
+            && self.map.get_loss(id).is_none()
         {
             self.request_page(subtree, id, false);
         }
@@ -332,6 +341,12 @@ impl Transaction for Writer<'_> {
 
     fn discard_subtree(&mut self, subtree: Subtree) {
         self.changes.outcome.inventory.garbage.extend(subtree.pointer.page.map(|_| subtree));
+    }
+
+    fn free_run(&mut self, run: Run) {
+        if let Some(addresses) = run.get_addresses() {
+            self.changes.record_usage(addresses, false);
+        }
     }
 
     fn store_run(&mut self, run: Run, replaced: Option<Replaced>, output: &mut Vec<Run>) {

@@ -8,6 +8,7 @@ use super::{
     archive::ARCHIVE_ID,
     map::{
         MissingPage, PageLoss,
+        delta::{Delta, LayerUpdate},
         update::{Step, TreeUpdate},
     },
     purpose::CheckpointIo,
@@ -29,11 +30,15 @@ const MAX_FREED_RANGE_COUNT: usize = 32_768;
 const MAX_CHANGED_GROUP_COUNT: usize = 2048;
 /// The garbage pages that are read at once.
 const GARBAGE_READ_COUNT: usize = 32;
+/// Regrouping this many stored runs by layer costs as much as one change.
+const RUNS_PER_CHANGE: usize = 2;
 
 pub struct WriteBack {
     generation: Generation,
     waiting_replicas: Vec<ReplicaId>,
-    updates: VecDeque<(ReplicaId, TreeUpdate)>,
+    updates: VecDeque<(ReplicaId, TreeUpdate, Option<LayerUpdate>)>,
+    /// See [`LayerUpdate::new`].
+    slice_page_count: usize,
     /// The runs of the overlays that are not merged yet.
     remaining_count: usize,
     garbage_page_count: usize,
@@ -46,16 +51,18 @@ pub struct WriteBack {
 impl WriteBack {
     pub fn new(store: &Store, generation: Generation, number: u64, spill: Spill) -> Self {
         let (mut waiting_replicas, mut remaining_count) = (Vec::new(), 0);
-        for replica in store.list_trees() {
-            if let Some(overlay) = replica.get_overlay(generation) {
-                waiting_replicas.push(replica.root.replica);
-                remaining_count += overlay.get_run_count();
-            }
+        let mut layered_count = 0;
+        for replica in store.list_trees().filter(|replica| replica.needs_write_back(generation)) {
+            waiting_replicas.push(replica.root.replica);
+            remaining_count += replica.count_changes(generation);
+            layered_count += usize::from(!replica.is_flat_through(generation));
         }
+        let page_count = store.space.count_slice_pages(&store.allocator);
         Self {
             generation,
             waiting_replicas,
             updates: VecDeque::new(),
+            slice_page_count: (page_count / layered_count.max(1)).max(1),
             remaining_count,
             garbage_page_count: 0,
             base_counts: None,
@@ -106,24 +113,33 @@ impl WriteBack {
             if waiting_count == self.updates.len() {
                 let has_room = self.updates.len() < MAX_UPDATE_COUNT;
                 let Some(id) = self.waiting_replicas.pop_if(|_| has_room) else { break };
-                self.updates.push_front((id, TreeUpdate::new(get_tree(id).root)));
+                let tree = get_tree(id).plan_layers(self.generation);
+                let layered = tree.map(|tree| LayerUpdate::new(tree, self.slice_page_count));
+                self.updates.push_front((id, TreeUpdate::new(get_tree(id).root), layered));
             }
-            let (id, update) = &mut self.updates[0];
-            let overlay = get_tree(*id).get_overlay(self.generation).expect("it was listed");
+            let (id, update, layered) = &mut self.updates[0];
+            let overlays = Vec::from_iter(get_tree(*id).list_overlays_through(self.generation));
+            let lost_version =
+                layered.as_ref().map_or(1, |it| it.get_tree().layers.get_first_visible_version());
             // The WAL cannot repeat a write of the archive.
             let may_overwrite = *id != ARCHIVE_ID;
-            let mut writer = Writer { changes: &mut self.changes, map, allocator, may_overwrite };
-            match update.advance(overlay, &mut writer) {
+            let mut writer =
+                Writer { changes: &mut self.changes, map, allocator, may_overwrite, lost_version };
+            let mut delta = Delta { overlays: &overlays, layered: layered.as_mut() };
+            match update.advance(&mut delta, &mut writer) {
                 Step::Advanced(change_count) => {
                     self.remaining_count = self.remaining_count.saturating_sub(change_count);
                     cost += PAGE_COST + change_count;
+                    cost +=
+                        layered.as_mut().map_or(0, LayerUpdate::take_run_count) / RUNS_PER_CHANGE;
                 }
                 Step::WaitingForPage => {
                     self.updates.rotate_left(1);
                     waiting_count += 1;
                 }
                 Step::Finished(root) => {
-                    self.changes.add_root(root);
+                    let layers = layered.take().map(|update| update.finish(&overlays));
+                    self.changes.add_root(root, layers.unwrap_or_default());
                     self.updates.pop_front();
                 }
             }
@@ -143,8 +159,7 @@ impl WriteBack {
         while self.changes.get_queued_count() < max_queued_count
             && let Some(bytes) = self.spill.pop_payload(space, allocator)
         {
-            let changes = &mut self.changes;
-            Writer { changes, map, allocator, may_overwrite: false }.spill_payload(bytes);
+            Writer::new(&mut self.changes, map, allocator).spill_payload(bytes);
         }
     }
 
@@ -188,9 +203,7 @@ impl WriteBack {
             && waiting_count < GARBAGE_READ_COUNT
             && let Some(index) = self.changes.get_garbage().len().checked_sub(waiting_count + 1)
         {
-            let mut writer =
-                Writer { changes: &mut self.changes, map, allocator, may_overwrite: false };
-            if writer.free_garbage(index) {
+            if Writer::new(&mut self.changes, map, allocator).free_garbage(index) {
                 self.garbage_page_count += 1;
             } else {
                 waiting_count += 1;

@@ -4,15 +4,16 @@ use std::{collections::BTreeMap, ops::Range, panic::RefUnwindSafe, thread, time:
 
 use fastrand::Rng;
 use qvol_core::{
-    BLOCK_BYTES, BlockContent, BlockData, BlockRun, Entry, LogIndex, MemoryStorage, Operation,
-    Priority, Query, QueryResult, RecordKey, ReplicaId, Storage, StorageError, StorageEvent,
-    WalPosition,
+    BLOCK_BYTES, BlockContent, BlockData, BlockRun, Entry, LIVE_CUT, Layers, LogIndex,
+    MemoryStorage, Operation, Priority, Query, QueryResult, RecordKey, ReplicaId, Storage,
+    StorageError, StorageEvent, WalPosition,
 };
 use qvol_storage::{EngineOptions, SimulatedDisk, SimulatedDiskOptions};
 use rangemap::{RangeMap, RangeSet};
 
-use crate::harness::{
-    FIRST, Harness, TestDisk, build_data, build_entry, build_zero, convert_to_legacy,
+use crate::{
+    harness::{FIRST, Harness, TestDisk, build_data, build_entry, build_zero, convert_to_legacy},
+    layers::{draw_layers, list_differences},
 };
 
 /// A little more than two extents of the table.
@@ -31,6 +32,7 @@ enum Call {
     Commit(LogIndex),
     Repair(BlockRun),
     MarkComplete(LogIndex),
+    SetLayers(Layers),
 }
 
 impl Call {
@@ -46,6 +48,7 @@ impl Call {
             Self::Commit(index) => storage.commit_entries(replica, index),
             Self::Repair(run) => storage.repair_blocks(replica, vec![run])?,
             Self::MarkComplete(index) => storage.mark_complete(replica, index),
+            Self::SetLayers(layers) => storage.set_layers(replica, layers),
         }
         Ok(())
     }
@@ -76,18 +79,36 @@ fn collect_values(runs: Vec<BlockRun>) -> Values {
     values
 }
 
-fn query_model(model: &mut MemoryStorage, replica: ReplicaId, query: Query) -> Option<Values> {
+/// Returns the values of each layer.
+fn collect_layers(runs: Vec<BlockRun>, layers: &Layers) -> Vec<Values> {
+    let mut groups = vec![Vec::new(); layers.get_layer_count()];
+    for run in runs {
+        groups[layers.find_layer(run.version).expect("no version is released")].push(run);
+    }
+    groups.into_iter().map(collect_values).collect()
+}
+
+fn list_model_runs(
+    model: &mut MemoryStorage,
+    replica: ReplicaId,
+    query: Query,
+) -> Option<Vec<BlockRun>> {
     model.start_query(0, replica, query);
     let Some(StorageEvent::QueryCompleted { result, .. }) = model.pop_event() else { panic!() };
     match result.ok()? {
-        QueryResult::Blocks(runs) | QueryResult::Changes { runs, .. } => Some(collect_values(runs)),
+        QueryResult::Blocks(runs) | QueryResult::Changes { runs, .. } => Some(runs),
         other => panic!("{other:?} has no values"),
     }
+}
+
+fn query_model(model: &mut MemoryStorage, replica: ReplicaId, query: Query) -> Option<Values> {
+    list_model_runs(model, replica, query).map(collect_values)
 }
 
 struct PendingRead {
     replica: ReplicaId,
     blocks: Range<u64>,
+    cut: LogIndex,
     /// The range's values after each mutation since the read started.
     history: Vec<Option<Values>>,
 }
@@ -156,6 +177,8 @@ pub struct Scenario<M: Machine> {
     commit_percent: u32,
     /// Writes whose data is staged, and that are appended later or never. Absent if none is staged.
     staged_calls: Option<Vec<(ReplicaId, Call)>>,
+    /// The highest version that was drawn for each replica. Absent if the layers stay flat.
+    max_versions: Option<BTreeMap<ReplicaId, LogIndex>>,
 }
 
 fn build_simulated_scenario(seed: u64, error_count: u32) -> Scenario<SimulatedMachine> {
@@ -185,6 +208,7 @@ impl<M: Machine> Scenario<M> {
             reads: BTreeMap::new(),
             next_id: 0,
             staged_calls: None,
+            max_versions: None,
         }
     }
 
@@ -244,6 +268,51 @@ impl<M: Machine> Scenario<M> {
         }
     }
 
+    /// As [`Self::draw_call`], with changes of the layers. No version is both data and a discard, as
+    /// in a real log: otherwise the result would depend on when a discard is written back.
+    fn draw_layered_call(&mut self, replica: ReplicaId) -> Call {
+        let max_versions = self.max_versions.as_mut().unwrap();
+        let max_version = *max_versions.entry(replica).or_default();
+        if self.rng.u8(..16) == 0 {
+            let (layers, purged) = (
+                self.model.get_layers(replica).unwrap(),
+                self.harness.get_purged_versions(replica),
+            );
+            return Call::SetLayers(draw_layers(&mut self.rng, layers, max_version, &purged));
+        }
+        let mut call = self.draw_call(replica);
+        let (Call::Append(Entry { index: version, .. }) | Call::Repair(BlockRun { version, .. })) =
+            call
+        else {
+            return call;
+        };
+        self.max_versions.as_mut().unwrap().insert(replica, max_version.max(version));
+        let is_discard = version.is_multiple_of(5);
+        let blocks = if is_discard { self.draw_discarded_blocks() } else { self.draw_blocks(64) };
+        let operation = match is_discard {
+            true => build_zero(blocks),
+            false => Operation::Write {
+                first_block: blocks.start,
+                data: draw_data(blocks, self.rng.u64(..)),
+            },
+        };
+        match &mut call {
+            Call::Append(entry) => entry.operation = operation,
+            Call::Repair(run) if !run.is_corrupt() => *run = build_entry(version, operation).into(),
+            _ => {}
+        }
+        call
+    }
+
+    fn draw_cut(&mut self, replica: ReplicaId) -> LogIndex {
+        let cuts = self.model.get_layers(replica).unwrap().get_cuts();
+        if cuts.is_empty() || self.rng.u8(..3) == 0 {
+            LIVE_CUT
+        } else {
+            cuts[self.rng.usize(..cuts.len())]
+        }
+    }
+
     fn call(&mut self, replica: ReplicaId, call: Call) {
         match call.clone().apply(&mut self.harness.engine, replica) {
             Ok(()) => call.clone().apply(&mut self.model, replica).unwrap(),
@@ -252,7 +321,7 @@ impl<M: Machine> Scenario<M> {
         }
         self.calls.push((self.harness.get_position(), replica, call));
         for read in self.reads.values_mut().filter(|read| read.replica == replica) {
-            let query = Query::Blocks(read.blocks.clone());
+            let query = Query::new_blocks(read.blocks.clone(), read.cut);
             read.history.push(query_model(&mut self.model, replica, query));
         }
     }
@@ -296,10 +365,12 @@ impl<M: Machine> Scenario<M> {
 
     fn start_read(&mut self, replica: ReplicaId) {
         let blocks = self.draw_blocks(64);
-        let history = vec![query_model(&mut self.model, replica, Query::Blocks(blocks.clone()))];
+        let cut = self.draw_cut(replica);
+        let query = Query::new_blocks(blocks.clone(), cut);
+        let history = vec![query_model(&mut self.model, replica, query.clone())];
         self.next_id += 1;
-        self.harness.start_query(self.next_id, replica, Query::Blocks(blocks.clone()));
-        self.reads.insert(self.next_id, PendingRead { replica, blocks, history });
+        self.harness.start_query(self.next_id, replica, query);
+        self.reads.insert(self.next_id, PendingRead { replica, blocks, cut, history });
     }
 
     fn check_reads(&mut self) {
@@ -339,21 +410,70 @@ impl<M: Machine> Scenario<M> {
                 panic!("{result:?}")
             };
             assert!(next_block > start);
+            assert!(runs.is_sorted_by_key(|run| (run.first_block, run.version)));
+            assert!(
+                runs.iter()
+                    .all(|run| start <= run.first_block && run.get_blocks().end <= next_block)
+            );
             all_runs.extend(runs);
             start = next_block;
         }
-        let expected = query_model(&mut self.model, replica, build_query(0, u32::MAX)).unwrap();
-        let actual = collect_values(all_runs);
-        let difference = actual.iter().zip(expected.iter()).find(|(left, right)| left != right);
-        assert_eq!((difference, actual.len()), (None, expected.len()));
+        let expected = list_model_runs(&mut self.model, replica, build_query(0, u32::MAX)).unwrap();
+        let layers = self.model.get_layers(replica).unwrap();
+        let [actual, expected] = [all_runs, expected].map(|runs| collect_layers(runs, layers));
+        for (actual, expected) in actual.iter().zip(&expected) {
+            let difference = actual.iter().zip(expected.iter()).find(|(left, right)| left != right);
+            assert_eq!((difference, actual.len()), (None, expected.len()));
+        }
     }
 
-    fn check_extents(&mut self, replica: ReplicaId) {
-        let values =
-            query_model(&mut self.model, replica, Query::Blocks(0..VOLUME_BLOCKS)).unwrap();
+    /// Checks the queries that only a replica with layers gets.
+    fn check_layers(&mut self, replica: ReplicaId) {
+        let layers = self.model.get_layers(replica).unwrap().clone();
+        let (first_cut, second_cut) = (self.draw_cut(replica), self.draw_cut(replica));
+        let (base_cut, cut) = (first_cut.min(second_cut), first_cut.max(second_cut));
+        let values = self.read_model(replica, cut);
+        self.check_extents(replica, &values, |blocks| Query::new_extents(blocks, cut));
+
+        let base_values = self.read_model(replica, base_cut);
+        let differences =
+            list_differences(&mut self.harness, replica, 0..VOLUME_BLOCKS, base_cut, cut);
+        for (blocks, (version, content)) in
+            values.iter().filter(|it| it.1.1 != BlockContent::Corrupt)
+        {
+            for block in blocks.clone() {
+                let is_changed = base_values.get(&block).unwrap().0 != *version;
+                let expected = is_changed.then_some(*content == BlockContent::Zero);
+                assert_eq!(differences.get(&block).copied(), expected, "block {block}");
+            }
+        }
+
+        let query = Query::Changes {
+            blocks: 0..VOLUME_BLOCKS,
+            excluded_versions: RangeSet::new(),
+            max_bytes: u32::MAX,
+            omits_data: false,
+        };
+        let runs = list_model_runs(&mut self.model, replica, query).unwrap();
+        let mut live_values = collect_layers(runs, &layers).pop().unwrap();
+        let gaps = Vec::from_iter(live_values.gaps(&(0..VOLUME_BLOCKS)));
+        live_values.extend(gaps.into_iter().map(|gap| (gap, (0, BlockContent::Zero))));
+        self.check_extents(replica, &live_values, Query::LiveLayerExtents);
+    }
+
+    fn read_model(&mut self, replica: ReplicaId, cut: LogIndex) -> Values {
+        query_model(&mut self.model, replica, Query::new_blocks(0..VOLUME_BLOCKS, cut)).unwrap()
+    }
+
+    fn check_extents(
+        &mut self,
+        replica: ReplicaId,
+        values: &Values,
+        build_query: impl Fn(Range<u64>) -> Query,
+    ) {
         let mut start = 0;
         while start < VOLUME_BLOCKS {
-            let result = self.harness.run_query(replica, Query::Extents(start..VOLUME_BLOCKS));
+            let result = self.harness.run_query(replica, build_query(start..VOLUME_BLOCKS));
             let Ok(QueryResult::Extents(extents)) = result else { panic!("{result:?}") };
             assert!(!extents.is_empty());
             for extent in extents {
@@ -374,13 +494,18 @@ impl<M: Machine> Scenario<M> {
         for replica in self.model.list_replicas() {
             assert_eq!(self.harness.get_progress(replica), self.model.get_progress(replica));
             assert_eq!(self.harness.get_tail(replica), self.model.get_tail(replica));
+            assert_eq!(self.harness.get_layers(replica), self.model.get_layers(replica));
             if checks_blocks {
                 let commit_index = self.model.get_progress(replica).unwrap().commit_index;
                 let excluded_versions = 1..self.rng.u64(2..commit_index + 3);
                 self.check_changes(replica, RangeSet::new(), false);
                 self.check_changes(replica, RangeSet::new(), true);
                 self.check_changes(replica, RangeSet::from_iter([excluded_versions]), false);
-                self.check_extents(replica);
+                let values = self.read_model(replica, LIVE_CUT);
+                self.check_extents(replica, &values, Query::Extents);
+                if self.max_versions.is_some() {
+                    self.check_layers(replica);
+                }
             }
         }
     }
@@ -435,7 +560,10 @@ impl<M: Machine> Scenario<M> {
                 150..250 => self.start_read(replica),
                 250..500 => (0..self.rng.u8(1..12)).for_each(|_| self.harness.run_step()),
                 _ => {
-                    let call = self.draw_call(replica);
+                    let call = match self.max_versions {
+                        Some(_) => self.draw_layered_call(replica),
+                        None => self.draw_call(replica),
+                    };
                     self.call_with_staging(replica, call);
                 }
             }
@@ -448,6 +576,13 @@ impl<M: Machine> Scenario<M> {
         scenario.harness.checkpoint();
         let report = scenario.harness.check_space();
         assert!(report.is_clean(), "{report:?}");
+        for replica in
+            scenario.model.list_replicas().into_iter().filter(|_| scenario.max_versions.is_some())
+        {
+            let (engine, model) = (&scenario.harness, &scenario.model);
+            assert_eq!(engine.get_purged_versions(replica), model.get_purged_versions(replica));
+            assert_eq!(engine.get_layer_bytes(replica), model.get_layer_bytes(replica));
+        }
         // The last punches must not have hit a block that is in use.
         scenario.crash().check_state(true);
     }
@@ -502,6 +637,18 @@ fn running_out_of_space_loses_and_damages_nothing() {
 #[test]
 fn transient_io_errors_lose_and_damage_nothing() {
     run_seeds(DEFAULT_SEED_COUNT / 2, |seed| build_simulated_scenario(seed, 1).run(false));
+}
+
+#[test]
+fn layers_match_the_model_through_crashes_full_disks_and_io_errors() {
+    run_seeds(DEFAULT_SEED_COUNT, |seed| {
+        let mut scenario = build_simulated_scenario(seed, u32::from(seed % 5 == 0));
+        scenario.max_versions = Some(BTreeMap::new());
+        if seed % 3 == 0 {
+            scenario.enable_staging();
+        }
+        scenario.run(seed % 2 == 0);
+    });
 }
 
 /// In this run, four attempts in a row at a write-back each meet one error.

@@ -13,6 +13,7 @@ mod import;
 mod io_errors;
 mod isolation;
 mod last_copies;
+mod layers;
 mod leaks;
 mod mapped_damage;
 mod mapped_files;

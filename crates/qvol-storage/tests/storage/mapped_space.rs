@@ -36,7 +36,7 @@ pub fn get_used_bytes(harness: &Harness) -> u64 {
 }
 
 /// Commits `operations` in batches.
-fn apply_all(
+pub fn apply_all(
     harness: &mut Harness,
     replica: ReplicaId,
     operations: impl IntoIterator<Item = Operation>,

@@ -11,7 +11,7 @@ use super::MappedEngine;
 use crate::{
     Disk,
     flow::FreePacing,
-    mapped::{purpose::Purpose, run::Run},
+    mapped::{purpose::Purpose, run::Run, view::View},
     mutation::{ReplicaMutation, split_repairs},
 };
 
@@ -85,7 +85,11 @@ impl<D: Disk> MappedEngine<D> {
             }
             // A repair may have replaced it since it was read, with other data of the same version.
             let replica = &self.store.state.replicas[&id];
-            match replica.resolve_blocks(&mut self.store.map, run.get_blocks()) {
+            match replica.resolve_blocks(
+                &mut self.store.map,
+                run.get_blocks(),
+                View::Layer(run.version),
+            ) {
                 Ok(parts) => {
                     let parts = parts.into_iter().filter(Run::is_in_sparse_file);
                     copies.extend(parts.map(|part| run.slice(part.blocks)));

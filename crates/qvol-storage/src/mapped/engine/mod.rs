@@ -4,9 +4,9 @@ use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use qvol_core::{
-    BLOCK_BYTES, BlockData, BlockRun, DiskSpace, Entry, Epoch, ImportProgress, Layers, LogIndex,
-    MAX_ENTRY_BLOCKS, Priority, Progress, Query, RecordKey, ReplicaId, Storage, StorageError,
-    StorageEvent, WalPosition,
+    BLOCK_BYTES, BlockContent, BlockData, BlockRun, DiskSpace, Entry, Epoch, ImportProgress,
+    LIVE_CUT, Layers, LogIndex, MAX_ENTRY_BLOCKS, Priority, Progress, Query, RecordKey, ReplicaId,
+    Storage, StorageError, StorageEvent, WalPosition,
 };
 use rangemap::RangeSet;
 
@@ -44,6 +44,8 @@ const LONG_QUEUE_BYTES: u64 = 128 << 10;
 /// The write-back's progress becomes credit in steps of this many changes, so that entries share
 /// WAL writes and leave most of a slow device's operations to the write-back.
 const CREDIT_STEP_CHANGE_COUNT: usize = 16;
+/// A deferred discard takes under 64 bytes of a checkpoint.
+const DISCARDS_PER_CHECKPOINT_BLOCK: u64 = 2;
 
 /// All replicas and records of one disk, in the mapped layout.
 pub struct MappedEngine<D> {
@@ -109,9 +111,10 @@ impl<D: Disk> MappedEngine<D> {
         self.wal.get_position()
     }
 
-    /// Whether discarded, deleted or leaked blocks still wait to be freed.
+    /// Whether discarded, deleted, released or leaked blocks still wait to be freed.
     pub fn is_reclaiming(&self) -> bool {
         !self.store.inventory.garbage.is_empty()
+            || self.store.has_layer_work
             || self.checkpointer.is_storing_groups()
             || !self.reclaimer.is_idle()
             || is_collecting(&self.store)
@@ -140,7 +143,18 @@ impl<D: Disk> MappedEngine<D> {
     /// describe it, from the root down. It is for tests that damage them, and it blocks.
     #[cfg(feature = "simulation")]
     pub fn locate_block(&mut self, replica: ReplicaId, block: u64) -> super::check::BlockLocations {
-        super::check::locate_block(&mut self.io.disk, &self.store, replica, block)
+        self.locate_block_at(replica, block, LIVE_CUT)
+    }
+
+    /// As [`Self::locate_block`], with the data of the layer that is visible at `cut`.
+    #[cfg(feature = "simulation")]
+    pub fn locate_block_at(
+        &mut self,
+        replica: ReplicaId,
+        block: u64,
+        cut: LogIndex,
+    ) -> super::check::BlockLocations {
+        super::check::locate_block(&mut self.io.disk, &self.store, replica, block, cut)
     }
 
     /// Holds the free blocks until a restart, as if the maps had grown into their reserve.
@@ -207,11 +221,22 @@ impl<D: Disk> MappedEngine<D> {
         }
     }
 
+    /// Keeps the deferred discards within the space of a checkpoint. Each write-back finishes some.
+    fn admit_discard(&self, replica: ReplicaId, blocks: &Range<u64>) -> Result<(), StorageError> {
+        let max_count =
+            DISCARDS_PER_CHECKPOINT_BLOCK * self.store.space.get_checkpoint_block_count();
+        let must_wait = self.store.deferred_discard_count as u64 > max_count
+            && self.store.has_layer_work
+            && blocks.end - blocks.start > MAX_ENTRY_BLOCKS
+            && self.get_layers(replica).is_some_and(|layers| !layers.is_flat());
+        if must_wait { Err(StorageError::Busy) } else { Ok(()) }
+    }
+
     /// On a full disk, only an entry `may_use_reserve`: its controller has not learned of that yet.
     fn check_writes(
         &mut self,
         replica: ReplicaId,
-        writes: impl Iterator<Item = Range<u64>> + Clone,
+        writes: impl Iterator<Item = (Range<u64>, LogIndex)> + Clone,
         may_use_reserve: bool,
     ) -> Result<(), StorageError> {
         let space = self.get_space();
@@ -248,7 +273,9 @@ impl<D: Disk> MappedEngine<D> {
         for subtree in mem::take(&mut self.store.salvaged_losses) {
             // The block has this value already, so the change only makes a write-back replace the page.
             let content = ChangeContent::Corrupt { block_count: 1 };
-            let change = Change { first_block: subtree.pointer.first_block, version: 1, content };
+            let version =
+                self.get_layers(subtree.replica).map_or(1, Layers::get_first_visible_version);
+            let change = Change { first_block: subtree.pointer.first_block, version, content };
             self.log_change(subtree.replica, change, ReplicaMutation::Repair);
         }
         for (replica, reason) in mem::take(&mut self.store.defects) {
@@ -320,6 +347,7 @@ impl<D: Disk> MappedEngine<D> {
         }
         let has_garbage = !inventory.garbage.is_empty();
         if has_garbage
+            || self.store.has_layer_work
             || space.needs_checkpoint()
             || self.store.leaks.needs_checkpoint(self.store.state.generation)
         {
@@ -525,6 +553,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
         self.store.map.forget_losses();
         self.store.map.get_cache_mut().remove_replicas(&[replica].into());
         self.checkpointer.require_retry();
+        self.store.update_layer_work();
     }
 
     fn end_salvage(&mut self, replica: ReplicaId) {
@@ -580,7 +609,8 @@ impl<D: Disk> Storage for MappedEngine<D> {
         }
         // Whether a disk without space can take the data is known only once its map is read.
         let blocks = first_block..first_block.saturating_add(data.get_block_count());
-        if self.check_writes(replica, [blocks].into_iter(), false) == Err(StorageError::Busy)
+        if self.check_writes(replica, [(blocks, LIVE_CUT)].into_iter(), false)
+            == Err(StorageError::Busy)
             || check_tail_room(&self.store, data.get_block_count()) == Err(StorageError::Busy)
         {
             return false;
@@ -597,10 +627,11 @@ impl<D: Disk> Storage for MappedEngine<D> {
         self.admit_changes(replica)?;
         let blocks = entry.operation.get_blocks();
         if entry.operation.get_payload_bytes() == 0 {
+            self.admit_discard(replica, &blocks)?;
             let answer = placer::has_room_for_discard(&mut self.store, replica, blocks);
             self.require_room(answer)?;
         } else {
-            self.check_writes(replica, [blocks.clone()].into_iter(), true)?;
+            self.check_writes(replica, [(blocks.clone(), entry.index)].into_iter(), true)?;
             check_tail_room(&self.store, blocks.end - blocks.start)?;
         }
         self.append_recovered_entry(replica, entry)
@@ -636,11 +667,15 @@ impl<D: Disk> Storage for MappedEngine<D> {
     fn repair_blocks(
         &mut self,
         replica: ReplicaId,
-        runs: Vec<BlockRun>,
+        mut runs: Vec<BlockRun>,
     ) -> Result<(), StorageError> {
         self.admit_changes(replica)?;
+        let layers = self.store.state.replicas[&replica].get_layers();
+        runs.retain(|run| layers.find_layer(run.version).is_some());
+        let mut discards = runs.iter().filter(|run| run.content == BlockContent::Zero);
+        discards.try_for_each(|run| self.admit_discard(replica, &run.get_blocks()))?;
         let writes = runs.iter().filter(|run| run.get_payload_bytes() > 0);
-        self.check_writes(replica, writes.map(BlockRun::get_blocks), false)?;
+        self.check_writes(replica, writes.map(|run| (run.get_blocks(), run.version)), false)?;
         // On a congested disk, repairs get only what entries leave. Staged ones have had their turn.
         if self.io.get_device_state() != DeviceState::Healthy
             && self.get_capacity(Priority::Background) == 0
@@ -670,20 +705,27 @@ impl<D: Disk> Storage for MappedEngine<D> {
         self.log_import(replica, blocks, runs)
     }
 
-    fn set_layers(&mut self, _replica: ReplicaId, layers: Layers) {
-        assert!(layers.is_flat(), "the mapped engine does not store layers yet");
+    fn set_layers(&mut self, replica: ReplicaId, layers: Layers) {
+        if self.get_layers(replica).is_some_and(|old| *old != layers) {
+            self.mutate_replica(replica, ReplicaMutation::SetLayers(Box::new(layers)));
+            self.store.has_layer_work = true;
+        }
     }
 
     fn get_layers(&self, replica: ReplicaId) -> Option<&Layers> {
-        self.store.state.get_replica(replica).map(|replica| &replica.layers)
+        Some(self.store.state.get_replica(replica)?.get_layers())
     }
 
-    fn get_purged_versions(&self, _replica: ReplicaId) -> RangeSet<LogIndex> {
-        RangeSet::new()
+    fn get_purged_versions(&self, replica: ReplicaId) -> RangeSet<LogIndex> {
+        let replica = self.store.state.get_replica(replica);
+        replica.map(|replica| replica.get_purged_versions().clone()).unwrap_or_default()
     }
 
     fn get_layer_bytes(&self, replica: ReplicaId) -> Vec<u64> {
-        vec![self.get_allocated_bytes(replica)]
+        let replica = self.store.state.get_replica(replica);
+        let counts =
+            replica.map(|replica| replica.estimate_data_block_counts()).unwrap_or_default();
+        counts.into_iter().map(|count| count * BLOCK_BYTES).collect()
     }
 
     fn get_progress(&self, replica: ReplicaId) -> Option<&Progress> {
@@ -702,8 +744,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn get_allocated_bytes(&self, replica: ReplicaId) -> u64 {
-        let replica = self.store.state.get_replica(replica);
-        replica.map_or(0, |replica| replica.estimate_data_block_count() * BLOCK_BYTES)
+        self.get_layer_bytes(replica).into_iter().sum()
     }
 
     fn get_space(&self) -> DiskSpace {
@@ -724,7 +765,7 @@ impl<D: Disk> Storage for MappedEngine<D> {
     }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
-        if matches!(query, Query::Blocks(_)) {
+        if query.is_block_read() {
             self.budget.record_use(self.now);
         }
         self.queries.start(&mut self.store, token, replica, query, self.priority);

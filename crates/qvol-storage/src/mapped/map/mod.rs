@@ -3,16 +3,20 @@
 //! A pointer holds the checksum of its page, and the checkpoint holds the roots. So a page that is
 //! missing, damaged or stale never verifies, and no page is changed while a checkpoint refers to it.
 
+pub mod delta;
 pub mod page;
 pub mod update;
 
 use std::{collections::BTreeMap, ops::Range};
 
-use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, ReplicaId};
+use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, Layers, LogIndex, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use self::page::{PageId, PageOwner, Pointer};
-use super::run::{Content, Run};
+use super::{
+    run::{Content, Run},
+    view::View,
+};
 use crate::{
     Buffer, Disk, DiskError, FileId, blocking::read_sectors, cache::PageCache,
     mutation::MAX_BLOCK_COUNT,
@@ -137,18 +141,18 @@ impl Map {
     }
 
     /// If the page of `pointer` is lost, returns what stands for it: blocks that are corrupt at the
-    /// lowest version, so that any other copy can replace them.
-    pub fn get_substitute(&self, pointer: &Pointer) -> Option<Run> {
+    /// lowest visible `version`, so that any other copy can replace them.
+    pub fn get_substitute(&self, pointer: &Pointer, version: LogIndex) -> Option<Run> {
         let blocks = pointer.first_block..pointer.written_end_block;
         (pointer.page.filter(|id| self.lost_pages.contains_key(id))).map(|_| Run {
             blocks,
-            version: 1,
+            version,
             content: Content::Corrupt,
         })
     }
 
     /// Appends the runs of a non-empty prefix of `blocks` to `runs`, and returns the prefix's end.
-    /// Blocks that were never written have no run.
+    /// They are all those whose versions `view` accepts, so they may overlap.
     ///
     /// `summarize` gets each pointer on the way with its whole range. If it returns a uniform
     /// pointer, that is used instead, and no page below is needed.
@@ -156,6 +160,7 @@ impl Map {
         &mut self,
         root: Subtree,
         blocks: Range<u64>,
+        (view, layers): (View, &Layers),
         summarize: impl Fn(&Pointer, Range<u64>) -> Option<Pointer>,
         runs: &mut Vec<Run>,
     ) -> Result<u64, MissingPage> {
@@ -163,27 +168,34 @@ impl Map {
             return Ok(blocks.end);
         }
         let (mut subtree, mut end_block) = (root, MAX_BLOCK_COUNT);
+        let is_accepted = |run: &Run| view.accepts_version(layers, run.version);
+        let lost_version = layers.get_first_visible_version();
         loop {
             let (pointer, end) = (subtree.pointer, end_block.min(blocks.end));
             let summary =
                 pointer.page.and_then(|_| summarize(&pointer, pointer.first_block..end_block));
-            if let Some(run) = self.get_substitute(&pointer).filter(|_| summary.is_none()) {
+            if let Some(run) =
+                self.get_substitute(&pointer, lost_version).filter(|_| summary.is_none())
+            {
                 runs.extend(
-                    (blocks.start < run.blocks.end).then(|| run.slice(&(blocks.start..end))),
+                    (blocks.start < run.blocks.end && is_accepted(&run))
+                        .then(|| run.slice(&(blocks.start..end))),
                 );
                 return Ok(end);
             }
             let pointer = summary.unwrap_or(pointer);
             let Some(id) = pointer.page else {
                 runs.extend(
-                    pointer.get_uniform_run(blocks.start..end).filter(|run| run.version > 0),
+                    pointer
+                        .get_uniform_run(blocks.start..end)
+                        .filter(|run| run.version > 0 && (summary.is_some() || is_accepted(run))),
                 );
                 return Ok(end);
             };
             let missing_page = MissingPage { subtree, id, end_block };
             let bytes = self.get_page(subtree.replica, id).ok_or(missing_page)?;
             if subtree.level == 0 {
-                runs.extend(page::decode_runs(bytes, id, blocks.start..end));
+                runs.extend(page::decode_runs(bytes, id, blocks.start..end).filter(is_accepted));
                 return Ok(end);
             }
             let (child, next_block) = page::find_pointer(bytes, blocks.start);

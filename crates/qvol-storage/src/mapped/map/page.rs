@@ -29,6 +29,10 @@ const NO_ADDRESS: u64 = u64::MAX;
 const KIND_ZERO: u8 = 0;
 const KIND_CORRUPT: u8 = 255;
 
+const _: () = assert!(
+    (qvol_core::MAX_CUT_COUNT + 1) * size_of::<RawRun>() <= BODY_SIZE,
+    "a leaf holds all layers of a block"
+);
 const _: () = assert!(MAX_BLOCK_COUNT <= u32::MAX as u64, "block indexes are stored in 32 bits");
 
 /// Names a page by its content, so that an older or a foreign page at its address does not verify.
@@ -237,7 +241,12 @@ impl RawRun {
 
 /// Returns the bytes of a leaf that `run` takes.
 pub fn get_stored_size(run: &Run) -> usize {
-    let block_count = run.get_data_block_count() as usize;
+    get_part_size(run, run.get_block_count())
+}
+
+/// Returns the bytes of a leaf that `block_count` blocks of `run` take.
+pub fn get_part_size(run: &Run, block_count: u64) -> usize {
+    let block_count = run.get_data_block_count().min(block_count) as usize;
     size_of::<RawRun>() + if block_count > 1 { block_count * size_of::<u32>() } else { 0 }
 }
 

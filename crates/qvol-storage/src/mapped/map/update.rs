@@ -1,4 +1,4 @@
-//! Merges an overlay into a replica's tree, in small steps. It changes no page of the old tree.
+//! Merges a [`Delta`] into a replica's tree, in small steps. It changes no page of the old tree.
 
 use std::{collections::VecDeque, mem, ops::Range};
 
@@ -6,12 +6,13 @@ use qvol_core::ReplicaId;
 
 use super::{
     Subtree,
+    delta::Delta,
     page::{self, BODY_SIZE, MAX_POINTER_COUNT, PageOwner, Pointer},
 };
 use crate::{
     mapped::{
-        overlay::Overlay,
-        run::{Content, Replaced, Run, merge_runs_with},
+        run::{Replaced, Run},
+        view::{find_split_block, is_disjoint, split_runs},
     },
     mutation::MAX_BLOCK_COUNT,
 };
@@ -58,6 +59,8 @@ pub trait Transaction {
     fn skip_subtree(&mut self, subtree: &Subtree) -> bool;
     /// Frees `subtree` and all that it refers to.
     fn discard_subtree(&mut self, subtree: Subtree);
+    /// Frees the data of `run`, which was in the old tree.
+    fn free_run(&mut self, run: Run);
     /// Stores the data of `run`, and appends the result to `output`.
     fn store_run(&mut self, run: Run, replaced: Option<Replaced>, output: &mut Vec<Run>);
     /// Stores the page that `encode` fills and summarizes.
@@ -70,7 +73,7 @@ pub trait Transaction {
 }
 
 pub enum Step {
-    /// It merged this many of the overlay's runs.
+    /// It merged this many of the overlays' runs.
     Advanced(usize),
     WaitingForPage,
     Finished(Subtree),
@@ -133,29 +136,40 @@ impl Frame {
     /// Writes leaves while more than `kept_size` bytes are collected. They get equal shares.
     fn pack_leaves(&mut self, kept_size: usize, transaction: &mut impl Transaction) {
         let Some(blocks) = &mut self.collected_blocks else { return };
-        let mut runs = &self.collected_runs[..];
-        let mut total_size: usize = runs.iter().map(page::get_stored_size).sum();
-        while total_size > kept_size {
+        let get_size = |runs: &[Run]| runs.iter().map(page::get_stored_size).sum::<usize>();
+        while let total_size = get_size(&self.collected_runs)
+            && total_size > kept_size
+        {
             let share = match kept_size {
                 0 => total_size.div_ceil(total_size.div_ceil(BODY_SIZE)),
                 _ => BODY_SIZE,
             };
-            let (mut count, mut size) = (0, 0);
-            while size < share && size + page::get_stored_size(&runs[count]) <= BODY_SIZE {
-                size += page::get_stored_size(&runs[count]);
-                count += 1;
-            }
-            let leaf;
-            (leaf, runs) = runs.split_at(count);
+            let leaf = take_leaf(&mut self.collected_runs, share, blocks.end);
             let pointer = transaction.store_page(self.template.replica, 0, |bytes, owner| {
-                page::encode_leaf(bytes, owner, leaf)
+                page::encode_leaf(bytes, owner, &leaf)
             });
             self.output.push(Pointer { first_block: blocks.start, ..pointer });
-            blocks.start = runs.first().map_or(blocks.end, |run| run.blocks.start);
-            total_size -= size;
+            blocks.start = self.collected_runs.first().map_or(blocks.end, |run| run.blocks.start);
         }
-        self.collected_runs.drain(..self.collected_runs.len() - runs.len());
     }
+}
+
+/// Removes about `share` bytes from the start of `runs`, which lie before `end_block`. All versions of
+/// a block stay in one leaf, so runs that overlap may be split.
+fn take_leaf(runs: &mut Vec<Run>, share: usize, end_block: u64) -> Vec<Run> {
+    let (mut count, mut size) = (0, 0);
+    while size < share && size + page::get_stored_size(&runs[count]) <= BODY_SIZE {
+        size += page::get_stored_size(&runs[count]);
+        count += 1;
+    }
+    if count == runs.len() || is_disjoint(&runs[..=count]) {
+        return runs.drain(..count).collect();
+    }
+    let weigh_part = |run: &Run, block_count| page::get_part_size(run, block_count) as u64;
+    let block = find_split_block(runs, end_block, share as u64, weigh_part);
+    let leaf;
+    (leaf, *runs) = split_runs(mem::take(runs), block);
+    leaf
 }
 
 /// Returns the value of all of `blocks`, if `runs` give them one that has no data.
@@ -198,14 +212,6 @@ fn pack_pointers(
     }
 }
 
-/// Returns the run of `overlay` that discards all of `subtree`, which describes `blocks`.
-fn find_discard(overlay: &Overlay, subtree: &Subtree, blocks: &Range<u64>) -> Option<Run> {
-    let run = overlay.list_runs(blocks).next()?;
-    let is_covered = run.blocks.start <= blocks.start && blocks.end <= run.blocks.end;
-    (is_covered && run.content == Content::Zero && run.version >= subtree.pointer.max_version)
-        .then(|| run.slice(blocks))
-}
-
 /// Visits the changed parts of a tree in the order of their blocks.
 pub struct TreeUpdate {
     /// The first has the old root as its only child.
@@ -219,31 +225,34 @@ impl TreeUpdate {
         Self { frames: vec![Frame::new(root, vec![root.pointer], MAX_BLOCK_COUNT)], leaf: None }
     }
 
-    pub fn advance(&mut self, overlay: &Overlay, transaction: &mut impl Transaction) -> Step {
+    pub fn advance(&mut self, delta: &mut Delta, transaction: &mut impl Transaction) -> Step {
         if let Some((runs, blocks)) = self.leaf.take() {
-            return Step::Advanced(self.merge_leaf(runs, blocks, overlay, transaction));
+            return Step::Advanced(self.merge_leaf(runs, blocks, delta, transaction));
         }
         let frame = self.frames.last_mut().expect("the update is not finished");
         let start = frame.children.front().map_or(frame.end_block, |child| child.first_block);
-        let change = overlay.list_runs(&(start..MAX_BLOCK_COUNT)).next();
+        delta.end_exhausted_slices(start);
+        let change = delta.find_change(start..MAX_BLOCK_COUNT);
         let changed_block = change.map_or(u64::MAX, |run| run.blocks.start);
         let (child, blocks) = loop {
             let Some((child, blocks)) = frame.get_child(0) else {
                 return self.finish_frame(transaction);
             };
-            if changed_block < blocks.end {
+            if changed_block < blocks.end || delta.must_purge(&child, &blocks) {
                 break (child, blocks);
             }
             frame.children.pop_front();
             frame.push_child(child.pointer, transaction);
         };
-        if let Some(run) = find_discard(overlay, &child, &blocks) {
+        if let Some(run) = delta.find_discard(&child, &blocks) {
+            delta.record_discard(&child);
             transaction.discard_subtree(child);
             frame.children.pop_front();
             frame.push_child(Pointer::new_uniform(&run), transaction);
             return Step::Advanced(change.is_some_and(|run| run.blocks.end == blocks.end).into());
         }
         if transaction.skip_subtree(&child) {
+            delta.record_skip(&child, &blocks);
             frame.children.pop_front();
             frame.push_child(child.pointer, transaction);
             return Step::Advanced(0);
@@ -251,13 +260,14 @@ impl TreeUpdate {
         let Some(node) = transaction.take_node(&child, blocks.clone()) else {
             return Step::WaitingForPage;
         };
+        delta.record_visit(&child, &blocks);
         frame.children.pop_front();
         frame.collected_blocks.get_or_insert(blocks.clone()).end = blocks.end;
         match node {
-            Node::Leaf(runs) => Step::Advanced(self.merge_leaf(runs, blocks, overlay, transaction)),
+            Node::Leaf(runs) => Step::Advanced(self.merge_leaf(runs, blocks, delta, transaction)),
             Node::Interior(pointers) => {
                 let frame = Frame::new(child.get_child(Pointer::default()), pointers, blocks.end);
-                prefetch_changed_children(&frame, overlay, transaction);
+                prefetch_changed_children(&frame, delta, transaction);
                 self.frames.push(frame);
                 Step::Advanced(0)
             }
@@ -269,29 +279,18 @@ impl TreeUpdate {
         &mut self,
         mut old_runs: Vec<Run>,
         mut blocks: Range<u64>,
-        overlay: &Overlay,
+        delta: &mut Delta,
         transaction: &mut impl Transaction,
     ) -> usize {
-        if let Some(run) = overlay.list_runs(&blocks).nth(MAX_STEP_CHANGE_COUNT) {
-            let end = run.blocks.start;
-            let mut rest =
-                old_runs.split_off(old_runs.partition_point(|old| old.blocks.start < end));
-            if let Some((part, remainder)) = old_runs.pop().map(|last| last.split_at(end)) {
-                old_runs.push(part);
-                rest.splice(..0, remainder);
-            }
+        if let Some(end) = delta.find_step_end(blocks.clone(), MAX_STEP_CHANGE_COUNT) {
+            let rest;
+            (old_runs, rest) = split_runs(old_runs, end);
             self.leaf = Some((rest, end..blocks.end));
             blocks.end = end;
         }
         let frame = self.frames.last_mut().expect("a leaf has a frame");
-        let mut finished_count = 0;
-        let changes = overlay.list_runs(&blocks).map(|run| {
-            finished_count += usize::from(run.blocks.end <= blocks.end);
-            run.slice(&blocks)
-        });
-        merge_runs_with(old_runs, changes, &mut frame.collected_runs, |run, replaced, output| {
-            transaction.store_run(run, replaced, output);
-        });
+        let finished_count =
+            delta.merge_runs(old_runs, blocks, &mut frame.collected_runs, transaction);
         frame.pack_leaves(2 * BODY_SIZE, transaction);
         finished_count
     }
@@ -320,15 +319,18 @@ impl TreeUpdate {
     }
 }
 
-fn prefetch_changed_children(frame: &Frame, overlay: &Overlay, transaction: &mut impl Transaction) {
+fn prefetch_changed_children(frame: &Frame, delta: &Delta, transaction: &mut impl Transaction) {
+    let children = (0..).map_while(|index| frame.get_child(index));
+    let purged = children.filter(|(child, blocks)| delta.must_purge(child, blocks));
+    purged.take(delta.count_purge_pages()).for_each(|(child, _)| transaction.prefetch_node(&child));
     let mut index = 0;
     while let Some(child) = frame.children.get(index)
-        && let Some(run) = overlay.list_runs(&(child.first_block..frame.end_block)).next()
+        && let Some(run) = delta.find_change(child.first_block..frame.end_block)
     {
         let count = frame.children.partition_point(|child| child.first_block <= run.blocks.start);
         index = index.max(count.saturating_sub(1));
         let (child, blocks) = frame.get_child(index).expect("the index is that of a child");
-        if find_discard(overlay, &child, &blocks).is_none() {
+        if delta.find_discard(&child, &blocks).is_none() {
             transaction.prefetch_node(&child);
         }
         index += 1;

@@ -77,8 +77,8 @@ class SystemdHost:
             SYSTEMD_DIRECTORY / "system-generators/systemd-fstab-generator",
             root / "generators",
         )
-        for name in ("qvol.service", "qvol.socket", "qvol-pin.service"):
-            shutil.copy(PACKAGING_DIRECTORY / name, root / "units")
+        for path in PACKAGING_DIRECTORY.glob("qvol*.s*"):
+            shutil.copy(path, root / "units")
         for pattern in (
             "*.target",
             "systemd-journald.service",

@@ -186,6 +186,12 @@ impl Candidate {
         None
     }
 
+    /// Whether this still asks for pre-votes against another controller than that of `epoch`.
+    pub fn is_outdated_by(&self, epoch: Epoch) -> bool {
+        matches!(self.phase, Phase::PreVote { .. })
+            && self.handover_from.is_some_and(|it| it != epoch)
+    }
+
     pub fn get_epoch(&self) -> Epoch {
         self.epoch
     }

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 use super::{
     Gateway,
     gossip::{HEARTBEAT_ROUNDS, is_turn_of},
+    invitations::Pauses,
     overload::OverloadDetector,
 };
 use crate::{
@@ -31,6 +32,7 @@ pub(super) struct Timers {
     /// The last turn of idle leases and heartbeats, and how far the clock was behind the uptime then.
     last_turn: u64,
     paused_time: Duration,
+    pub pauses: Pauses,
 }
 
 impl Gateway {
@@ -102,6 +104,9 @@ impl Gateway {
     fn take_turns(&mut self) -> RangeInclusive<u64> {
         let paused_time = self.clock.get_uptime().saturating_sub(self.context.now);
         let pause = paused_time - std::mem::replace(&mut self.timers.paused_time, paused_time);
+        if pause >= self.context.settings.failure_timeout / 2 {
+            self.timers.pauses.record_pause(self.context.now);
+        }
         let missed_count = (2 * pause.as_millis()).div_ceil(LEASE_INTERVAL.as_millis());
         let first_turn = self.timers.last_turn + 1;
         self.timers.last_turn += (1 + missed_count).min(IDLE_LEASE_ROUNDS.into()) as u64;
@@ -171,6 +176,10 @@ impl Gateway {
         let is_stopped =
             self.context.is_stopping || self.context.incidents.is_stopped(config.volume);
         if !is_stopped && self.candidates.len() < MAX_CANDIDATE_COUNT {
+            let (epoch, running) = (config.version.epoch, self.candidates.get(&config.volume));
+            if handover_from == Some(epoch) && running.is_some_and(|it| it.is_outdated_by(epoch)) {
+                self.candidates.remove(&config.volume);
+            }
             let candidate = self.candidates.entry(config.volume);
             candidate
                 .or_insert_with(|| {

@@ -125,3 +125,21 @@ fn slow_disks_cause_no_takeover() {
         assert_eq!(counts, [0, 0], "{latency:?}");
     }
 }
+
+/// A and B still wait for pre-votes against the first controller when they are asked to replace the second.
+#[test]
+fn an_outdated_candidacy_does_not_delay_a_failover() {
+    run_scenario_with(build_options(), |cluster| {
+        let client = cluster.attach_remote_writer();
+        let pre_votes =
+            cluster.intercept(Action::Drop, &[A, B], ANY, match_request!(PreVote { .. }));
+        cluster.crash(E);
+        cluster.write(client, X);
+        assert_eq!(cluster.get_controller(VOLUME), C);
+        cluster.remove_rules(&[pre_votes]);
+        (0..30).for_each(|_| _ = cluster.write(client, X));
+        cluster.set_paused(C, true);
+        let stall = cluster.time_write(client, X);
+        assert!(stall <= from_millis(250), "{stall:?}");
+    });
+}

@@ -134,3 +134,30 @@ fn controller_returns_to_a_pausing_host_once_its_pauses_end() {
     assert_eq!(cluster.count_epochs(VOLUME) - first_count, takeover_count + 1);
     cluster.wait_for_controller(A);
 }
+
+#[test]
+fn a_host_that_keeps_pausing_declines_its_controller() {
+    for (node, pause, interval) in
+        [(A, 3500, 900), (A, 2000, 5500), (D, 2000, 900), (F, 2000, 3000)]
+    {
+        let mut cluster = Cluster::new(build_options(), 16 * 4096);
+        cluster.set_preferred_controller(F, F);
+        let client = cluster.attach_writer(node);
+        cluster.wait_for_controller(node);
+        cluster.set_workload(
+            client,
+            Some(Workload { max_think_time: from_millis(200), ..Workload::default() }),
+        );
+        let first_count = cluster.count_epochs(VOLUME);
+        for _ in 0..15 {
+            cluster.set_paused(node, true);
+            cluster.run_for(from_millis(pause));
+            cluster.set_paused(node, false);
+            cluster.run_for(from_millis(interval));
+        }
+        // The first pause shows no pattern, so the controller returns once.
+        let takeover_count = cluster.count_epochs(VOLUME) - first_count;
+        assert!(takeover_count <= 3, "n{node}: {takeover_count} takeovers");
+        cluster.run_until(TIMEOUT, |world| world.get_controller(VOLUME) == node);
+    }
+}

@@ -306,9 +306,12 @@ impl Session {
             Some(ProbeAction::FailOver(index)) => {
                 let voters = self.config.voters.iter().map(|voter| voter.node);
                 let others = voters.filter(|node| Some(*node) != preferred);
-                let mut successors = (preferred.into_iter().chain(others))
-                    .filter(|node| *node != epoch.node && !context.is_impaired(*node));
-                if let Some(node) = successors.nth(index) {
+                let mut successors = Vec::from_iter(preferred.into_iter().chain(others));
+                successors.retain(|node| *node != epoch.node);
+                // A node that has just resumed may still count as impaired.
+                successors.sort_by_key(|node| context.is_impaired(*node));
+                if let Some(&node) = successors.iter().cycle().nth(index) {
+                    tracing::debug!(volume = self.config.name, %node, "the controller is late");
                     context.send(node, Message::FailOver(self.config.clone()));
                 }
             }

@@ -41,6 +41,15 @@ Takeovers in the simulator, in the first minute and in the next four, one seed:
 
 Before the recent silences counted, 10% loss caused 2 and 4 takeovers, and 4 and 7 with a preferred node: the limit on false alarms held. The price of both rules is a slower failover under loss.
 
+**One freeze in twelve cost 1,124 ms** in the first benchmark, half a second after a short pause. The likely cause: the loser of an earlier failover keeps asking for pre-votes against the old
+controller for a second, and absorbed the new request. `an_outdated_candidacy_does_not_delay_a_failover` gave 1,037 ms that way. A request against the current controller now replaces such a candidacy.
+Impaired nodes, which include one that has just resumed, are now asked last instead of never.
+
+## Repeated pauses
+
+A guest's node that paused for 2 s every 7.5 s caused 7 takeovers a minute. Its successor inferred pauses from late reports, which fails for long pauses, long intervals and a node without a replica.
+The paused process knows its pauses from its own clock, so it now declines the controller while they repeat.
+
 ## Leases under overload
 
 A volume with a client on another node now gets a lease in every round. One that only the overloaded host's own clients use keeps its idle leases: those clients fail with the host,

@@ -85,6 +85,7 @@ fn bad_frames_and_identities_close_only_their_connection() {
     };
     let to_shard = Envelope { from: Part::Gateway, to: Part::Shard(Slot(0)), ..from_shard.clone() };
     let shard_hello = Hello { from: Part::Shard(Slot(0)), ..Hello::for_test(Some("x")) };
+    let hello_to_shard = Hello { to: Part::Shard(Slot(0)), ..Hello::for_test(Some("x")) };
     let oversized = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes().to_vec();
     let length = (message.len() - size_of::<u32>() + 1) as u32;
     let with_trailing_byte = [&length.to_le_bytes(), &message[size_of::<u32>()..], &[0]].concat();
@@ -96,11 +97,13 @@ fn bad_frames_and_identities_close_only_their_connection() {
         (Role::Host, [host_hello.clone(), vec![1, 0, 0, 0, 127]]),
         (Role::Host, [host_hello.clone(), vec![0, 0, 0, 0]]),
         (Role::Host, [host_hello.clone(), with_trailing_byte]),
-        (Role::Host, [frontend_hello.clone(), host_only.clone()]),
+        (Role::Host, [frontend_hello.clone(), encode_frame(&Frame::Message(from_shard.clone()))]),
+        (Role::Host, [encode_hello(shard_hello.clone()), vec![]]),
         (Role::Frontend, [frontend_hello.clone(), host_only]),
         (Role::Frontend, [frontend_hello.clone(), encode_frame(&Frame::Message(from_shard))]),
         (Role::Frontend, [frontend_hello.clone(), encode_frame(&Frame::Message(to_shard))]),
         (Role::Frontend, [encode_hello(shard_hello), vec![]]),
+        (Role::Frontend, [encode_hello(hello_to_shard), vec![]]),
         (Role::Frontend, [host_hello.clone(), vec![]]),
         (Role::Admin, [frontend_hello.clone(), vec![]]),
     ];

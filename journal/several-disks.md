@@ -41,3 +41,22 @@ answer. That is why a slot is never reused, and why a removed disk cannot be add
 Data links join a gateway and a shard, so they grow with the disks. Scans join two shards, which would be the square. Small scan messages between
 different slots now go through the receiver's gateway. Chunks of 128 KiB or more keep a direct link, which only a running resync has, and which closes after 60 s idle.
 Sending those through the gateway too would put a rebuild's decryption on the thread that serves the guests.
+
+With three hosts and 48 volumes, after a drain and a scrub of every volume, a node had 10, 34 and 65 links with 1, 4 and 8 disks, and 20, 44 and 67 threads.
+There is no figure without the relay.
+
+## Stalls and memory
+
+The fault test `replicas_of_a_hung_or_dead_disk_are_rebuilt_on_the_other_disks_of_its_host` prints the longest stall of each phase. The disks are on the guests'
+own host, at 3,000 requests a second, with the store down. One run of a debug build on four cores of a busy machine gave:
+
+| Phase | Longest stall |
+|---|---|
+| No fault | 12 ms |
+| Add (twice) | 18 and 29 ms |
+| Drain and remove | 19 ms |
+| Hang (`fsfreeze` under a loop device) and rebuild | 15 ms |
+| Remove the hung disk, and add | 18 ms |
+| Death (file system shutdown) and rebuild | 10 ms |
+
+A node with 8 disks and the default sizes peaked at 965 MiB, of 2,816 allowed, with 16 guests at depth 32. Its 384 MiB of data did not fill the caches.

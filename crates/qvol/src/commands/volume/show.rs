@@ -84,13 +84,14 @@ pub fn format_volume(volume: &VolumeReport) -> String {
             replica.node.clone(),
             format_variant(replica.role),
             format_replica_state(replica),
+            format_optional(replica.slot, |slot| slot.to_string()),
             format_optional(replica.allocated_bytes, format_size),
             format_optional(replica.resync, |progress| format_resync(progress, volume.size_bytes)),
         ]
     });
     let mut sections = vec![
         fields.map(|(label, value)| format!("{label:<12}{value}\n")).concat(),
-        format_table(["REPLICA", "ROLE", "STATE", "ALLOCATED", "RESYNC"], replicas),
+        format_table(["REPLICA", "ROLE", "STATE", "DISK", "ALLOCATED", "RESYNC"], replicas),
     ];
     sections.extend(format_clients(volume));
     sections.extend(volume.usage.as_ref().map(format_usage));

@@ -157,6 +157,10 @@ impl DiskManager {
             }
             self.assign_slots();
             self.publish_disks();
+            // A host with other disks does not wait for one that fails.
+            if self.directories.len() > 1 {
+                self.unsettled_paths.retain(|path| !self.errors.contains_key(path));
+            }
             if let Some(on_start) = self.on_start.take_if(|_| self.unsettled_paths.is_empty()) {
                 on_start(Ok(()));
             }

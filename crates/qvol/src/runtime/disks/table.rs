@@ -48,7 +48,7 @@ impl DiskTable {
             let is_removed =
                 self.find_slot(path).is_none() && self.entries.values().any(|it| it.path == *path);
             if is_removed {
-                tracing::warn!(path = %path.display(), "ignoring a disk that was removed; delete it from the config");
+                tracing::warn!(path = %path.display(), "ignoring the path of a removed disk; delete it from the config, or run `qvol disk add`");
             } else if !paths.contains(path) {
                 paths.push(path.clone());
             }

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, process::Command};
 
 use common::*;
 use serde_json::Value;
@@ -145,5 +145,67 @@ fn refused_disk_is_named_and_its_replicas_are_rebuilt_on_the_other() {
     cluster.run(&["host", "ok-to-stop", "node3"]);
     cluster.run(&["disk", "remove", "node1", "1"]);
     assert_eq!(cluster.find_problem("disk_unavailable"), None);
+    check_data(&cluster);
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    run_command(Command::new("cp").args(["-aT", "--sparse=always"]).arg(from).arg(to));
+}
+
+/// Returns the slots of node1 that have a lost replica, with repeats.
+fn list_lost_slots(cluster: &TestCluster) -> Vec<u64> {
+    let volumes = VOLUMES.map(|volume| cluster.show_volume(volume));
+    let replicas = volumes.iter().flat_map(|volume| volume["replicas"].as_array().unwrap());
+    let lost = replicas.filter(|it| it["node"] == "node1" && it["fault"] == "lost");
+    lost.map(|replica| replica["slot"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn rollback_of_the_second_disk_is_noticed_without_peers_and_spares_the_first() {
+    let cluster = start_cluster("10m");
+    let (path, backup) =
+        (&cluster.get_node("node1").data_dirs[1], cluster.get_directory().join("backup"));
+    restart_node(&cluster, || copy_files(path, &backup));
+    cluster.control_nodes("stop", &["node3"]);
+    for volume in VOLUMES {
+        run_qemu_io(&cluster.get_uri("node1", volume), &["write -P 8 0 4k"]);
+    }
+    cluster.control_nodes("kill", &["node2"]);
+    restart_node(&cluster, || copy_files(&backup, path));
+    assert_eq!(list_lost_slots(&cluster), [1, 1]);
+    cluster.control_nodes("start", &["node2", "node3"]);
+    for volume in VOLUMES {
+        run_qemu_io(&cluster.get_uri("node1", volume), &["read -P 8 0 4k"]);
+    }
+}
+
+#[test]
+fn copied_disks_are_declared_exact_one_by_one() {
+    let cluster = start_cluster("10m");
+    let paths = cluster.get_node("node1").data_dirs;
+    cluster.control_nodes("kill", &["node1", "node2", "node3"]);
+    for path in &paths {
+        move_directory(path, &path.with_extension("original"));
+        copy_files(&path.with_extension("original"), path);
+    }
+    cluster.control_nodes("start", &["node1"]);
+    assert_contains(&cluster.run_failing(&["host", "declare-exact", "node1"]), "--slot");
+    cluster.run(&["host", "declare-exact", "node1", "--slot", "1"]);
+    assert_eq!(list_lost_slots(&cluster), [0, 0]);
+}
+
+#[test]
+fn added_disk_is_added_again_with_its_data_after_the_table_is_lost() {
+    let cluster = start_cluster("10m");
+    let path = cluster.get_directory().join("added");
+    let add_disk = || cluster.run_json(&["disk", "add", "node1", path.to_str().unwrap()]);
+    add_disk();
+    cluster.run(&["disk", "drain", "node1", "1", "--no-wait"]);
+    cluster.run(&["disk", "drain", "node1", "0"]);
+    wait_for_disks(&cluster, &["0 draining 0", "1 draining 0", "2 up 4"]);
+    let table_path = cluster.get_cache_directory("node1").join("disks.json");
+    restart_node(&cluster, || fs::write(table_path, "damaged").unwrap());
+    let disk = add_disk();
+    assert_eq!((&disk["slot"], &disk["replica_count"]), (&2.into(), &4.into()));
     check_data(&cluster);
 }

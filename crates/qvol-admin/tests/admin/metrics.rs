@@ -12,6 +12,7 @@ const RULES: &str = include_str!("../../../../packaging/prometheus/alerts.yml");
 /// Every metric has a series in the result.
 fn scrape_node_with_every_fault() -> String {
     let mut fleet = Fleet::new(3);
+    fleet.get_host(0).disks.insert(qvol_core::Slot(0), qvol_core::DiskStatus::default());
     let config = fleet.add_volume("degraded", [0, 1, 2]);
     fleet.get_controller("degraded").state = VolumeState::Degraded;
     fleet.get_controller("degraded").failed_read_count = 2;

@@ -20,7 +20,7 @@ pub struct HostInfo {
     pub nbd_socket: Option<String>,
     pub nbd_address: Option<String>,
     /// Empty for a host of a release that had one disk.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(rename = "slots", default, skip_serializing_if = "BTreeMap::is_empty")]
     pub disks: BTreeMap<crate::Slot, crate::DiskMode>,
     /// The host admits no new replica.
     pub is_draining: bool,

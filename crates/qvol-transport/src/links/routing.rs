@@ -56,10 +56,11 @@ impl Mail {
 /// resync sends such messages, and the gateway's thread would otherwise have to decrypt them.
 const MIN_DIRECT_MESSAGE_BYTES: usize = 128 << 10;
 
-/// Returns the thread whose link receives `message`. A gateway passes on the small messages between
+/// Returns the thread whose link receives `message`. A gateway passes on the small scan messages between
 /// different slots, or scrubs would link every disk of a host to every disk of its peer.
 fn find_receiver(from: Part, to: Part, message: &Message) -> Part {
     let is_relayed = matches!((from, to), (Part::Shard(from), Part::Shard(to)) if from != to)
+        && message.get_channel() == Channel::Resync
         && message.estimate_bytes() < MIN_DIRECT_MESSAGE_BYTES;
     if is_relayed { Part::Gateway } else { to }
 }

@@ -53,6 +53,23 @@ fn control_messages_of_all_endpoints_share_one_connection() {
 }
 
 #[test]
+fn small_scan_messages_between_different_slots_go_through_the_gateway() {
+    let mut nodes = start_hosts(&Cluster::new());
+    let address = qvol_core::ReplicaAddress {
+        volume: Default::default(),
+        replica: Default::default(),
+        epoch: Default::default(),
+    };
+    deliver_between(
+        &mut nodes,
+        1,
+        5,
+        Message::ToReplica(address, qvol_core::ReplicaRequest::AskImportTurn),
+    );
+    assert_eq!(nodes.each_ref().map(TestNode::get_connection_count), [0, 1, 0, 1, 0, 0]);
+}
+
+#[test]
 fn data_reaches_a_shard_while_its_gateway_is_paused() {
     let mut nodes = start_hosts(&Cluster::new());
     deliver_between(&mut nodes, 0, 5, build_data_message(1, 10));

@@ -199,8 +199,8 @@ impl Cluster {
     /// Confirms a lookup's refusal, which may rest on a store that was restored unnoticed. A volume
     /// starts on two hosts that are not draining, so one silent host hides none.
     async fn is_name_unused(&self, catalog: &CatalogCopy, name: &str) -> bool {
-        let hosts = catalog.hosts.iter().filter(|(_, host)| !host.is_draining);
-        let nodes = Vec::from_iter(hosts.map(|(node, _)| *node));
+        let hosts = catalog.hosts.keys().copied();
+        let nodes = Vec::from_iter(hosts.filter(|node| !catalog.policy.is_draining(*node)));
         let call = HostCall::FindReplicas([compute_name_hash(name)].into());
         let replies = self.ask_hosts(&nodes, call).await;
         replies.len() + 1 >= nodes.len()

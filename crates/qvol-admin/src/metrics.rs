@@ -64,6 +64,8 @@ impl Collector for Snapshot {
             host.volumes.retain(|status| status.is_counted_by(id));
             let host = &host;
             write_host(&mut writer, host)?;
+            let is_draining = self.catalog.policy.is_draining(id).into();
+            writer.write_gauge("draining", "1 if the host admits no new replica.", is_draining)?;
             write_disks(&mut writer, host)?;
             write_volumes(&mut writer, host, &self.catalog)?;
             writer.write_gauges(
@@ -233,7 +235,6 @@ fn write_host(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
         ("disk_free_bytes", "Free space for replicas.", host.space.free_bytes),
         ("disk_full", "1 if only the reserve is left.", host.space.is_full.into()),
         ("disk_unavailable", "1 if a disk is not open or hangs.", (!host.has_all_disks()).into()),
-        ("draining", "1 if the host admits no new replica.", host.host.is_draining.into()),
         ("replacement_suspended", "1 if so many peers are down that absence starts no replacement.", host.is_replacement_suspended.into()),
         ("incidents", "Violated invariants and losses of state that this node has found since its start.", host.incidents.len() as u64),
         ("resyncs_running", "Resyncs into this host that are copying.", count_resyncs(true)),

@@ -39,7 +39,7 @@ pub async fn try_answering_targets(
     let usable = survey.answers.iter().filter(|(node, it)| {
         !members.contains(node)
             && (it.has_all_disks() || it.get_usable_bytes() > 0)
-            && !it.host.is_draining
+            && !survey.catalog.policy.is_draining(**node)
             && !it.space.is_full
     });
     let mut candidates = Vec::from_iter(usable.map(|(&node, it)| PlacementCandidate {

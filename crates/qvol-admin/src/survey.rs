@@ -376,7 +376,9 @@ impl Survey {
         let mut hosts: Vec<HostReport> = (self.catalog.hosts.iter())
             .map(|(node, host)| {
                 let counts = replica_counts.get(node).copied().unwrap_or_default();
-                describe_host(host, self.answers.get(node), counts, slow_hosts.contains(&host.name))
+                let is_slow = slow_hosts.contains(&host.name);
+                let is_draining = self.catalog.policy.is_draining(*node);
+                describe_host(host, self.answers.get(node), counts, is_slow, is_draining)
             })
             .collect();
         hosts.sort_by(|left, right| (&left.rack, &left.name).cmp(&(&right.rack, &right.name)));
@@ -408,6 +410,7 @@ fn describe_host(
     status: Option<&HostStatus>,
     counts: ReplicaCounts,
     is_slow: bool,
+    is_draining: bool,
 ) -> HostReport {
     let host = status.map_or(cached, |status| &status.host);
     HostReport {
@@ -416,10 +419,10 @@ fn describe_host(
         state: match status {
             None => HostState::Unreachable,
             Some(status) if status.space.is_full => HostState::Full,
-            Some(_) if host.is_draining => HostState::Draining,
+            Some(_) if is_draining => HostState::Draining,
             Some(_) => HostState::Up,
         },
-        is_draining: host.is_draining,
+        is_draining,
         is_slow,
         peer_address: host.peer_address.clone(),
         admin_address: host.admin_address.clone(),

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{Entry, IntentKind, PendingIntent, VolumeSpec};
 
 /// A node raises a lower version, and leaves a store with a higher one alone. A node of version 2
-/// would reuse a reserved name. Adding a field does not change it.
-pub const FORMAT_VERSION: u32 = 3;
+/// would reuse a reserved name, and ignore the policy. Adding a field does not change it.
+pub const FORMAT_VERSION: u32 = 4;
 
 /// Holds an [`Identity`].
 pub const IDENTITY_KEY: &str = "identity";
@@ -22,6 +22,10 @@ pub const REPAIRED_KEY: &str = "repaired";
 pub const SURVEYED_KEY: &str = "surveyed";
 /// Holds the name of the host that runs the reconciler, which rewrites it to renew its lease.
 pub const LEADER_KEY: &str = "leader";
+/// Holds the [`qvol_core::ClusterPolicy`].
+pub const POLICY_KEY: &str = "policy";
+/// Holds a random token that changes with [`POLICY_KEY`], so that polls and guards stay small.
+pub const POLICY_TOKEN_KEY: &str = "policy-token";
 /// What every node syncs.
 pub const CATALOG_PREFIX: &str = "catalog/";
 /// Rewritten with each change under [`CATALOG_PREFIX`], so that nodes poll one key. Holds a random
@@ -280,18 +284,13 @@ pub enum Action {
         #[serde(default)]
         tail: Option<(u64, LogIndex)>,
     },
-    /// `is_acknowledged` is set once the host has stored its flag, which then rules.
+    /// Moves the replicas off a host for as long as the policy drains it.
     Drain {
         host: String,
-        is_acknowledged: bool,
     },
-    /// `is_racing` says that a call that sets the host's flag may still be in flight.
+    /// Aborts the moves of a drain that the policy has ended.
     CancelDrain {
         host: String,
-        is_racing: bool,
-        /// Only the flag of a host that is down is left to clear. Later moves are not the drain's.
-        #[serde(default)]
-        has_aborted_moves: bool,
     },
 }
 
@@ -320,7 +319,7 @@ impl Intent {
                 format!("{INTENT_PREFIX}resize/{}/{size_bytes}", location.volume)
             }
             Action::Delete { location, .. } => get_delete_key(location.volume),
-            Action::Drain { host, .. } | Action::CancelDrain { host, .. } => {
+            Action::Drain { host } | Action::CancelDrain { host } => {
                 format!("{INTENT_PREFIX}drain/{host}")
             }
         }
@@ -338,8 +337,8 @@ impl Intent {
             Action::Delete { name, location, .. } => {
                 (IntentKind::Delete, name, Some(location.volume), None)
             }
-            Action::Drain { host, .. } => (IntentKind::Drain, host, None, None),
-            Action::CancelDrain { host, .. } => (IntentKind::CancelDrain, host, None, None),
+            Action::Drain { host } => (IntentKind::Drain, host, None, None),
+            Action::CancelDrain { host } => (IntentKind::CancelDrain, host, None, None),
         };
         let unix_time = self.unix_time;
         let last_error = last_error.or_else(|| self.last_error.clone());

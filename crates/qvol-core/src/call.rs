@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogCopy, Command, CommandOutcome, HostStatus, Location, Member, NameQuery, NodeId,
-    ReplicaCommand, ReplicaStatus, ResyncLimits, StoredName, VolumeConfig, VolumeId,
+    CatalogCopy, ClusterPolicy, Command, CommandOutcome, HostStatus, Location, Member, NameQuery,
+    NodeId, ReplicaCommand, ReplicaStatus, ResyncLimits, StoredName, VolumeConfig, VolumeId,
     VolumeLocation, VolumeSelector, VolumeStatus,
 };
 
@@ -16,7 +16,7 @@ use crate::{
 pub enum Call {
     /// Returns [`Reply::Catalog`]: the local node's copy, its own host record included.
     GetCatalog,
-    /// Merges the hosts by version and replaces the volume locations. Returns [`Reply::Done`].
+    /// Merges the hosts by version, keeps the policy, and replaces the volume locations. Returns [`Reply::Done`].
     SetCatalog(CatalogCopy),
     /// Resolves a name as an NBD handshake does. Returns [`Reply::Location`], or
     /// [`CallError::NotFound`] only if the name is known not to exist. A selector with the id of a
@@ -83,7 +83,8 @@ pub enum HostCall {
     DeclareCopyExact {
         boot_number: u64,
     },
-    SetDraining(bool),
+    /// Merges this into the host's copy, which it then saves in the background.
+    MergePolicy(Arc<ClusterPolicy>),
     /// Overrides the configured limits, across restarts. `None` returns to them.
     SetResyncLimits(Option<ResyncLimits>),
     /// Verifies the volume's replica here now, at the resync rate. Returns when it has started.

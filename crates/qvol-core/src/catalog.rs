@@ -1,10 +1,10 @@
-//! A node's advisory copy of the catalog. No decision about safety depends on it.
+//! A node's copy of the catalog. No decision about the safety of data depends on it.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, VolumeConfig, VolumeId};
+use crate::{BASE_FEATURE_LEVEL, ClusterPolicy, NodeId, VolumeConfig, VolumeId};
 
 /// A host as it describes itself. Peers pass on the record with the highest `version`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,10 +22,16 @@ pub struct HostInfo {
     /// Empty for a host of a release that had one disk.
     #[serde(rename = "slots", default, skip_serializing_if = "BTreeMap::is_empty")]
     pub disks: BTreeMap<crate::Slot, crate::DiskMode>,
-    /// The host admits no new replica.
-    pub is_draining: bool,
-    /// Raised by the host itself whenever it sees a record of itself that is untrue, and by a drain
-    /// that sets `is_draining` for a host that is down.
+    /// From the host's certificate. A removed name joins again with a higher one.
+    #[serde(default)]
+    pub generation: u32,
+    /// The version of the host's binary. Empty in a record of a release before 0.3.0.
+    #[serde(default)]
+    pub release: String,
+    /// The highest feature level that the host's binary implements. 0 before 0.3.0.
+    #[serde(default)]
+    pub feature_level: u32,
+    /// Raised by the host itself whenever it sees a record of itself that is untrue.
     pub version: u64,
 }
 
@@ -91,6 +97,8 @@ pub enum StoredName {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CatalogCopy {
     pub hosts: Arc<BTreeMap<NodeId, HostInfo>>,
+    #[serde(default)]
+    pub policy: Arc<ClusterPolicy>,
     /// By volume name.
     pub volumes: Arc<BTreeMap<String, VolumeLocation>>,
     /// By name, the other volumes that have it. Empty unless the store lost that name, or a release
@@ -106,6 +114,16 @@ pub struct CatalogCopy {
 }
 
 impl CatalogCopy {
+    /// Whether the host was removed, and its name has not joined again.
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.policy.is_banned(node, self.hosts.get(&node).map_or(0, |host| host.generation))
+    }
+
+    /// Returns the highest feature level that every host implements.
+    pub fn get_min_feature_level(&self) -> u32 {
+        self.hosts.values().map(|host| host.feature_level).min().unwrap_or(BASE_FEATURE_LEVEL)
+    }
+
     /// Returns the listed volume of `name`, and its duplicates.
     pub fn list_locations(&self, name: &str) -> impl Iterator<Item = &VolumeLocation> {
         self.volumes.get(name).into_iter().chain(self.duplicates.get(name).into_iter().flatten())

@@ -26,6 +26,7 @@ mod model_check;
 mod patch;
 pub mod paths;
 mod placement;
+mod policy;
 mod protocol;
 mod selector;
 mod settings;
@@ -67,6 +68,10 @@ pub use metrics::{
 };
 pub use patch::Patch;
 pub use placement::{PlacementCandidate, choose_host};
+pub use policy::{
+    BASE_FEATURE_LEVEL, ClusterPolicy, HostPolicy, MAX_FEATURE_LEVEL, MAX_HOST_POLICY_COUNT,
+    MAX_REVOKED_SERIAL_COUNT, Versioned,
+};
 pub use protocol::command::{
     Command, CommandAction, CommandOutcome, CommandRecord, DeleteCondition, RecoveryHints,
     ReplicaAction, ReplicaCommand, ReplicaVersion,

@@ -170,12 +170,14 @@ fn volumes_are_created_and_served_on_one_shard_while_the_other_hangs() {
 fn a_call_to_the_whole_host_succeeds_only_once_every_shard_has_stored_it() {
     let mut host = Host::new(&SLOTS);
     host.set_hung_slot(Some(SLOTS[1]));
-    assert_eq!(host.call_host(HostCall::SetDraining(true)), Err(CallError::Timeout));
+    let configured_limits = host.get_status().resync_limits;
+    let limits = qvol_core::ResyncLimits { concurrency: 9, ..configured_limits };
+    assert_eq!(host.call_host(HostCall::SetResyncLimits(Some(limits))), Err(CallError::Timeout));
     host.set_hung_slot(None);
-    assert_eq!(host.call_host(HostCall::SetDraining(true)), Ok(Reply::Done));
-    assert!(host.get_status().host.is_draining);
-    assert_eq!(host.call_host(HostCall::SetDraining(false)), Ok(Reply::Done));
-    assert!(!host.get_status().host.is_draining);
+    assert_eq!(host.call_host(HostCall::SetResyncLimits(Some(limits))), Ok(Reply::Done));
+    assert_eq!(host.get_status().resync_limits, limits);
+    assert_eq!(host.call_host(HostCall::SetResyncLimits(None)), Ok(Reply::Done));
+    assert_eq!(host.get_status().resync_limits, configured_limits);
 }
 
 #[test]

@@ -4,12 +4,15 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
-    sync::mpsc::{self, Receiver, RecvTimeoutError},
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, RecvTimeoutError},
+    },
     thread::{self, JoinHandle},
     time::Duration,
 };
 
-use qvol_core::{CatalogCopy, NodeId, compute_checksum};
+use qvol_core::{CatalogCopy, ClusterPolicy, compute_checksum};
 
 mod legacy;
 
@@ -74,8 +77,8 @@ pub struct CatalogWriter {
     thread: JoinHandle<()>,
     next_save_time: Duration,
     is_changed: bool,
-    /// This host's flag at the last change.
-    is_draining: Option<bool>,
+    /// The policy at the last save.
+    policy: Arc<ClusterPolicy>,
 }
 
 impl CatalogWriter {
@@ -89,7 +92,7 @@ impl CatalogWriter {
             thread,
             next_save_time: Duration::ZERO,
             is_changed: false,
-            is_draining: None,
+            policy: Arc::default(),
         })
     }
 
@@ -97,20 +100,14 @@ impl CatalogWriter {
         self.is_changed = true;
     }
 
-    /// Saves a change of the draining flag of `node` regardless of the rate limit. A host that starts with
-    /// the flag of an earlier drain takes that drain's cancellation for the end of its current one.
-    pub fn save_if_drain_changed(&mut self, now: Duration, node: NodeId, catalog: &CatalogCopy) {
-        let is_draining = catalog.hosts.get(&node).map(|host| host.is_draining);
-        if std::mem::replace(&mut self.is_draining, is_draining) != is_draining {
-            self.next_save_time = now;
-            self.save_if_due(now, catalog);
-        }
-    }
-
+    /// A new policy is exempt from the rate limit, since a restart without the store relies on it.
     pub fn save_if_due(&mut self, now: Duration, catalog: &CatalogCopy) {
-        if self.is_changed && now >= self.next_save_time {
+        if self.is_changed && (self.policy != catalog.policy || now >= self.next_save_time) {
             self.is_changed = self.sender.try_send(catalog.clone()).is_err();
             self.next_save_time = now + SAVE_INTERVAL;
+            if !self.is_changed {
+                self.policy = catalog.policy.clone();
+            }
         }
     }
 
@@ -140,9 +137,7 @@ fn save_catalogs(path: &Path, receiver: &Receiver<CatalogCopy>) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use qvol_core::{VolumeId, VolumeLocation};
+    use qvol_core::{NodeId, VolumeId, VolumeLocation};
 
     use super::*;
 
@@ -220,7 +215,10 @@ mod tests {
             let catalog = decode_catalog(&encode_legacy_file(version, Some("disk"))).unwrap();
             let host = &catalog.hosts[&NodeId(1)];
             assert_eq!((&*host.name, &*host.admin_address), ("a", "b:2"));
-            assert_eq!((host.nbd_address.as_deref(), host.is_draining), (Some("b:3"), true));
+            assert_eq!(
+                (host.nbd_address.as_deref(), catalog.policy.is_draining(NodeId(1))),
+                (Some("b:3"), true)
+            );
             assert_eq!(catalog.volumes, build_catalog("disk").volumes);
             let duplicates = catalog.list_locations("disk").skip(1).map(|it| it.volume.0);
             assert_eq!(Vec::from_iter(duplicates), expected_duplicates);

@@ -159,8 +159,7 @@ impl GatewayActor {
                 Event::CatalogChanged => {
                     if let Some(writer) = &mut self.catalog_writer {
                         writer.mark_changed();
-                        let (node, catalog) = (gateway.get_id(), gateway.get_catalog());
-                        writer.save_if_drain_changed(now, node, catalog);
+                        writer.save_if_due(now, gateway.get_catalog());
                     }
                 }
             }

@@ -27,6 +27,7 @@ pub struct Fleet {
     pub answer_delays: BTreeMap<NodeId, Duration>,
     /// The catalog's own calls are among them.
     pub calls: Vec<Call>,
+    pub policy: qvol_core::ClusterPolicy,
 }
 
 pub fn get_node_id(index: usize) -> NodeId {
@@ -45,9 +46,8 @@ impl Fleet {
                     admin_address: format!("host{index}.invalid:7401"),
                     nbd_socket: Some("/run/qvol/nbd.sock".into()),
                     nbd_address: None,
-                    disks: Default::default(),
-                    is_draining: false,
                     version: 1,
+                    ..HostInfo::default()
                 },
                 uptime: Duration::from_secs(3600),
                 shards: Default::default(),
@@ -230,6 +230,7 @@ impl Fleet {
             }
             Call::GetCatalog => Some(Reply::Catalog(CatalogCopy {
                 hosts: Arc::new(self.hosts.iter().map(|(id, h)| (*id, h.host.clone())).collect()),
+                policy: Arc::new(self.policy.clone()),
                 volumes: Arc::new(self.volumes.clone()),
                 duplicates: Arc::new(self.duplicates.clone()),
                 abandoned_volumes: Arc::new(self.abandoned_volumes.clone()),

@@ -70,12 +70,12 @@ fn copy_that_a_recovery_kept_blocks_no_stop() {
 fn drain_without_enough_other_hosts_is_reported_as_blocked() {
     let mut fleet = Fleet::new(4);
     fleet.add_volume("vm", [0, 1, 2]);
-    fleet.get_host(2).host.is_draining = true;
+    fleet.policy.set_draining(get_node_id(2), true, 1);
     let server = TestServer::start(fleet);
     let get_last_problem = || server.client.get_status().unwrap().problems.pop().unwrap().kind;
 
     assert_eq!(get_last_problem(), ProblemKind::HostDraining);
-    server.lock_fleet().get_host(3).host.is_draining = true;
+    server.lock_fleet().policy.set_draining(get_node_id(3), true, 1);
     assert_eq!(get_last_problem(), ProblemKind::DrainBlocked);
 }
 
@@ -117,7 +117,7 @@ fn retained_replica_counts_for_its_host_while_that_is_down() {
     let member = Member::new(ReplicaId(7), get_node_id(3));
     config.retained.push(qvol_core::RetainedReplica { member, commit_index: 1 });
     fleet.get_controller("vm").config = config.into();
-    fleet.get_host(3).host.is_draining = true;
+    fleet.policy.set_draining(get_node_id(3), true, 1);
     let server = TestServer::start(fleet);
     assert_eq!(list_blockers(&server, &["host3"], None), ["vm"]);
 
@@ -136,7 +136,7 @@ fn diverged_replica_that_was_replaced_counts_for_its_host() {
     let mut copy = fleet.get_replica(2, "vm").clone();
     (copy.replica, copy.condition) = (ReplicaId(7), qvol_core::ReplicaCondition::Diverged);
     fleet.get_host(3).replicas.push(copy);
-    fleet.get_host(3).host.is_draining = true;
+    fleet.policy.set_draining(get_node_id(3), true, 1);
     let status = TestServer::start(fleet).client.get_status().unwrap();
     assert_eq!(status.hosts[3].replica_count, 1);
     assert!(status.problems.iter().any(|problem| problem.kind == ProblemKind::DrainBlocked));

@@ -29,7 +29,7 @@ fn render_page(server: &TestServer, screenshot_name: &str) -> String {
 fn large_fleet_shows_every_host_and_bounded_lists() {
     let mut fleet = Fleet::build_large();
     fleet.get_host(500).space.is_full = true;
-    fleet.get_host(77).host.is_draining = true;
+    fleet.policy.set_draining(crate::fleet::get_node_id(77), true, 1);
     for index in 200..330 {
         let name = format!("vm-{index}");
         fleet.get_controller(&name).state = VolumeState::Rebuilding;

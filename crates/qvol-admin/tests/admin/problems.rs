@@ -76,7 +76,7 @@ fn drain_that_only_a_leftover_holds_up_is_blocked() {
     fleet.remove_controller("vm");
     fleet.abandoned_volumes.insert(volume, "vm".into());
     fleet.add_volume("vm", [4, 5, 6]);
-    fleet.get_host(3).host.is_draining = true;
+    fleet.policy.set_draining(get_node_id(3), true, 1);
     (2..4).for_each(|index| fleet.silence_host(index));
     assert_contains(&find_problem(fleet, "drain_blocked"), "leftover");
 }
@@ -165,7 +165,7 @@ fn scrape_of_a_healthy_cluster_asks_one_other_host() {
 fn rack_that_was_drained_and_stopped_is_no_problem() {
     let mut fleet = Fleet::new(22);
     for index in 20..22 {
-        fleet.get_host(index).host.is_draining = true;
+        fleet.policy.set_draining(get_node_id(index), true, 1);
         fleet.silence_host(index);
     }
     let problems = TestServer::start(fleet).client.get_status().unwrap().problems;

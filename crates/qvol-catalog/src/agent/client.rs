@@ -4,8 +4,9 @@ use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 
 use futures::{StreamExt, channel::oneshot, stream};
 use qvol_core::{
-    CallError, Command, CommandAction, CommandOutcome, NodeId, REPLICA_COUNT, VolumeLocation,
-    flow::Backoff, validate_chosen_name, validate_name, validate_size,
+    CallError, CatalogCopy, ClusterPolicy, Command, CommandAction, CommandOutcome, NodeId,
+    REPLICA_COUNT, VolumeLocation, flow::Backoff, validate_chosen_name, validate_name,
+    validate_size,
 };
 
 use super::{
@@ -13,11 +14,12 @@ use super::{
     context::{Context, Outcome},
     create::{build_exists_error, build_reserved_error, find_existing_volume, get_outcome},
     deletion::{cancel_create, send_command, write_tombstone},
-    drain::list_diverged_volumes,
+    drain::{check_drain_change, list_diverged_volumes},
     follow::update_record,
     intent::list_intents,
     intent_driver::start_driving,
     io::Failure,
+    policy::update_policy,
     volume::build_not_found_error,
 };
 use crate::{records::*, *};
@@ -411,50 +413,41 @@ impl Request<'_> {
         Ok(OperationReply::Outcome(CommandOutcome::Done))
     }
 
-    async fn set_draining(&self, host: String, is_draining: bool) -> OperationResult {
-        let context = self.context;
-        let catalog = self.retry(async || Ok(context.io.get_local_catalog().await?)).await?;
-        let node = NodeId::from_name(&host);
-        if !catalog.hosts.contains_key(&node) {
-            return Err(IntentError::NotFound(format!(
-                "host {host} is unknown: see `qvol host list`"
-            )));
-        }
-        let mut intent =
-            context.build_intent(Action::Drain { host: host.clone(), is_acknowledged: false });
-        if is_draining {
-            let other_count =
-                self.retry(async || count_drain_targets(context, &host).await).await?;
-            let is_empty = catalog.volumes.values().all(|location| !location.nodes.contains(&node));
-            if other_count < REPLICA_COUNT && !is_empty {
-                return Err(IntentError::Refused(format!(
-                    "the volumes on host {host} need {REPLICA_COUNT} other hosts that are not \
-                     draining, and there are {other_count}: add a host or cancel another drain"
-                )));
-            }
-        } else {
-            let stored =
-                self.retry(async || Ok(context.io.get_entry(&intent.get_key()).await?)).await?;
-            let is_racing = stored.as_ref().and_then(decode::<Intent>).is_some_and(|stored| {
-                !matches!(stored.action, Action::Drain { is_acknowledged: true, .. })
-            });
-            intent.action = Action::CancelDrain { host, is_racing, has_aborted_moves: false };
-        }
-        self.submit_intent(intent, Vec::new(), async |_| Ok(None)).await?;
+    /// Commits `change` of the policy together with `transaction`.
+    async fn change_policy(
+        &self,
+        transaction: Transaction,
+        change: impl Fn(&mut ClusterPolicy, &CatalogCopy, u64) -> Result<(), IntentError>,
+    ) -> OperationResult {
+        let update = async || update_policy(self.context, transaction.clone(), &change).await;
+        self.retry_or_explain(update).await.map_err(|cause| {
+            IntentError::UnknownOutcome(format!(
+                "{cause}. The request may have been recorded, and then takes effect when the store \
+                 returns: check then, or retry"
+            ))
+        })??;
         Ok(OperationReply::Done)
     }
-}
 
-/// Counts the hosts other than `host` that are not draining or about to.
-async fn count_drain_targets(context: &Rc<Context>, host: &str) -> Result<usize, Failure> {
-    let intents = list_intents(context).await?;
-    context.surveyor.survey_hosts(Duration::ZERO).await?;
-    let mut targets = context.surveyor.state.borrow().list_undrained_hosts();
-    targets.remove(host);
-    for intent in intents {
-        if let Action::Drain { host, .. } = intent.action {
-            targets.remove(&host);
+    async fn set_draining(&self, host: String, is_draining: bool) -> OperationResult {
+        let (context, node) = (self.context, NodeId::from_name(&host));
+        let intent = context.build_intent(match is_draining {
+            true => Action::Drain { host: host.clone() },
+            false => Action::CancelDrain { host: host.clone() },
+        });
+        let writes = vec![(intent.get_key(), Some(encode(&intent)))];
+        let change = |policy: &mut ClusterPolicy, catalog: &CatalogCopy, history| {
+            check_drain_change(catalog, &host, is_draining)?;
+            policy.set_draining(node, is_draining, history);
+            Ok(())
+        };
+        self.change_policy(Transaction { guards: Vec::new(), writes }, change).await?;
+        // The reconciler does the rest, if this takes longer.
+        if !is_draining {
+            let (sender, receiver) = oneshot::channel();
+            start_driving(context, intent, self.deadline, Some(sender));
+            context.io.run_until(self.deadline, receiver).await;
         }
+        Ok(OperationReply::Done)
     }
-    Ok(targets.len())
 }

@@ -30,8 +30,7 @@ pub(super) fn adopt_intents(context: &Rc<Context>, intents: &[Intent]) {
         let ids: BTreeSet<_> = intents.iter().map(|intent| intent.id).collect();
         known.retain(|id, progress| progress.is_active || ids.contains(id));
         for intent in intents {
-            let is_handed_over =
-                matches!(intent.action, Action::Drain { is_acknowledged: true, .. });
+            let is_handed_over = matches!(intent.action, Action::Drain { .. });
             let next_adoption_time = if is_handed_over { now } else { now + ADOPTION_DELAY };
             let progress = known
                 .entry(intent.id)
@@ -113,11 +112,8 @@ async fn run_step(context: &Rc<Context>, intent: &Intent) -> Result<Option<Inten
         Action::Delete { name, location, last_index, tail } => {
             deletion::run_queued_delete(context, intent, name, location, *last_index, *tail).await
         }
-        Action::Drain { host, is_acknowledged } => {
-            drain::drain_host(context, intent, host, *is_acknowledged).await
-        }
-        Action::CancelDrain { host, is_racing, has_aborted_moves } => {
-            drain::cancel_drain(context, intent, host, *is_racing, *has_aborted_moves).await
+        Action::Drain { host } | Action::CancelDrain { host } => {
+            drain::run_drain_step(context, intent, host).await
         }
     }
 }

@@ -5,6 +5,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     pin::pin,
     rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
@@ -17,8 +18,8 @@ use futures::{
     task::LocalSpawnExt,
 };
 use qvol_core::{
-    Call, CallError, CallResult, CatalogCopy, HostCall, HostStatus, NodeId, Reply, VolumeCall,
-    VolumeLocation, VolumeStatus, flow::Backoff,
+    Call, CallError, CallResult, CatalogCopy, ClusterPolicy, HostCall, HostStatus, NodeId, Reply,
+    VolumeCall, VolumeLocation, VolumeStatus, flow::Backoff,
 };
 
 use crate::{
@@ -243,6 +244,14 @@ impl Io {
 
     pub async fn call_host(&self, node: NodeId, call: HostCall) -> Result<Reply, CallError> {
         self.call(Call::Host(node, call), CALL_TIMEOUT).await
+    }
+
+    pub async fn merge_policy(
+        &self,
+        node: NodeId,
+        policy: Arc<ClusterPolicy>,
+    ) -> Result<(), CallError> {
+        self.call_host(node, HostCall::MergePolicy(policy)).await.map(drop)
     }
 
     pub async fn get_host_status(&self, node: NodeId) -> Result<Box<HostStatus>, CallError> {

@@ -3,14 +3,15 @@
 //!
 //! Those versions freed the name of a volume that had no majority, and kept separate lists of such
 //! volumes. Each now gets its name back or, if that is taken, becomes a duplicate in its record.
+//! They also kept a drain in the host's record and in its intent.
 
 use std::rc::Rc;
 
-use futures::future::try_join4;
-use qvol_core::{VolumeId, VolumeLocation};
+use futures::future::{try_join3, try_join4};
+use qvol_core::{ClusterPolicy, NodeId, VolumeId, VolumeLocation};
 use serde::Deserialize;
 
-use super::{context::Context, duplicates::add_volume, sync::PAGE_SIZE};
+use super::{context::Context, duplicates::add_volume, io::Failure, sync::PAGE_SIZE};
 use crate::{Entry, Guard, StoreError, Transaction, records::*};
 
 /// The name of each volume that was deleted without a majority, by volume id.
@@ -49,7 +50,51 @@ async fn list_legacy_entries(
     Ok(entries)
 }
 
-pub(super) async fn migrate_store(context: &Rc<Context>) -> Result<(), StoreError> {
+/// The fields of a value under [`HOST_PREFIX`] that a drain used.
+#[derive(Deserialize)]
+struct LegacyHost {
+    name: String,
+    is_draining: bool,
+    version: u64,
+}
+
+/// Passes the drains in these hosts' records and intents to the node's policy. The reconciler then
+/// stores it.
+pub(super) async fn migrate_drains(context: &Context, entries: &[Entry]) -> Result<(), Failure> {
+    let mut policy = ClusterPolicy::default();
+    for entry in entries {
+        let (host, is_draining, unix_time) = match (decode::<LegacyHost>(entry), decode(entry)) {
+            (Some(host), _) => (host.name, host.is_draining, host.version),
+            (_, Some(Intent { action: Action::Drain { host }, unix_time, .. })) => {
+                (host, true, unix_time)
+            }
+            (_, Some(Intent { action: Action::CancelDrain { host }, unix_time, .. })) => {
+                (host, false, unix_time)
+            }
+            _ => continue,
+        };
+        policy.merge_legacy_drain(NodeId::from_name(&host), is_draining, unix_time);
+    }
+    if !policy.hosts.is_empty() {
+        context.io.merge_policy(context.node, policy.into()).await?;
+    }
+    Ok(())
+}
+
+pub(super) async fn migrate_store(context: &Rc<Context>) -> Result<(), Failure> {
+    let list_entries = async |prefix: &str| {
+        let mut entries = Vec::new();
+        context.io.list_entries(prefix, PAGE_SIZE, |entry| entries.push(entry)).await?;
+        Ok(entries)
+    };
+    let drain_prefix = format!("{INTENT_PREFIX}drain/");
+    let (hosts, intents, ()) =
+        try_join3(list_entries(HOST_PREFIX), list_entries(&drain_prefix), migrate_names(context))
+            .await?;
+    migrate_drains(context, &[hosts, intents].concat()).await
+}
+
+async fn migrate_names(context: &Rc<Context>) -> Result<(), StoreError> {
     // All at once, because the first creates of a new cluster wait for its repair.
     let (tombstones, abandonments, rivals, marker) = try_join4(
         list_legacy_entries(context, DELETED_PREFIX, |entry| {

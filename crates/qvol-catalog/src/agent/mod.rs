@@ -19,6 +19,7 @@ mod leftovers;
 mod migration;
 mod name_owners;
 mod names;
+mod policy;
 mod polling;
 mod probe;
 mod reconciler;

@@ -26,6 +26,7 @@ use super::{
     intent_driver::adopt_intents,
     io::{CALL_TIMEOUT, Failure},
     migration::migrate_store,
+    policy::restore_policy,
     reporter::MAX_REPORTED_VOLUME_COUNT,
     surveyed_hosts::record_surveyed_hosts,
     tombstones::Pruner,
@@ -208,6 +209,7 @@ impl Reconciler {
         if let Some((entry, answered_hosts)) = surveyed_entry.zip(answered_hosts) {
             record_surveyed_hosts(context, entry, answered_hosts).await?;
         }
+        restore_policy(context).await?;
         restore_drain_intents(context, &intents).await?;
         // A change of reconciler would restart the repair's timeout.
         if is_repaired {

@@ -4,7 +4,9 @@ use std::{rc::Rc, time::Duration};
 
 use qvol_core::{CatalogCopy, HostInfo, HostStatus};
 
-use super::{context::Context, io::Failure, leftovers::delete_leftovers};
+use super::{
+    context::Context, io::Failure, leftovers::delete_leftovers, migration::migrate_drains,
+};
 use crate::{Entry, Guard, Transaction, records::*};
 
 /// The least time between two writes, failed ones included.
@@ -55,6 +57,8 @@ impl Reporter {
             }
             _ => {
                 let (_, [host, status]) = context.io.get_entries([&host_key, &status_key]).await?;
+                // The write below replaces a record of an earlier release.
+                migrate_drains(context, host.as_slice()).await?;
                 StoredRecords {
                     history,
                     read_time: now,

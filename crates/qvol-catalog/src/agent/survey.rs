@@ -10,8 +10,8 @@ use std::{
 
 use futures::{StreamExt, lock::Mutex, stream};
 use qvol_core::{
-    HostInfo, HostStatus, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeLocation,
-    choose_host,
+    CatalogCopy, ClusterPolicy, HostInfo, HostStatus, NodeId, PlacementCandidate, REPLICA_COUNT,
+    VolumeId, VolumeLocation, choose_host,
 };
 
 use super::{
@@ -39,6 +39,7 @@ enum Reachability {
 
 struct Observation {
     host: HostInfo,
+    is_draining: bool,
     reachability: Reachability,
     has_answered: bool,
     is_being_asked: bool,
@@ -53,9 +54,7 @@ struct Observation {
 
 impl Observation {
     fn is_eligible(&self) -> bool {
-        self.reachability == Reachability::Reachable
-            && !self.host.is_draining
-            && self.free_bytes > 0
+        self.reachability == Reachability::Reachable && !self.is_draining && self.free_bytes > 0
     }
 
     /// Volumes are thin, so the replicas already there will claim their share of the free space.
@@ -134,7 +133,7 @@ impl Survey {
     fn is_asking_needed_rack(&self) -> bool {
         let eligible = self.hosts.values().filter(|observation| observation.is_eligible());
         let racks = BTreeSet::from_iter(eligible.map(|observation| &observation.host.rack));
-        let mut asked = self.hosts.values().filter(|it| it.is_being_asked && !it.host.is_draining);
+        let mut asked = self.hosts.values().filter(|it| it.is_being_asked && !it.is_draining);
         racks.len() < REPLICA_COUNT
             && asked.any(|it| !it.host.rack.is_empty() && !racks.contains(&it.host.rack))
     }
@@ -165,9 +164,12 @@ impl Survey {
         self.hosts.len()
     }
 
-    pub fn list_undrained_hosts(&self) -> BTreeSet<String> {
-        let hosts = self.hosts.values().map(|observation| &observation.host);
-        hosts.filter(|host| !host.is_draining).map(|host| host.name.clone()).collect()
+    /// Takes the draining flags from the policy, and forgets the removed hosts.
+    pub fn apply_policy(&mut self, policy: &ClusterPolicy) {
+        self.hosts.retain(|node, observation| {
+            observation.is_draining = policy.is_draining(*node);
+            !policy.is_banned(*node, observation.host.generation)
+        });
     }
 
     pub fn is_unreachable(&self, node: NodeId) -> bool {
@@ -187,7 +189,7 @@ impl Survey {
             let problem = match self.hosts.get(&NodeId::from_name(name)) {
                 Some(observation) if observation.is_eligible() => continue,
                 None => "is unknown",
-                Some(observation) if observation.host.is_draining => "is draining",
+                Some(observation) if observation.is_draining => "is draining",
                 Some(observation) if observation.reachability == Reachability::Reachable => {
                     "is full"
                 }
@@ -277,6 +279,7 @@ impl Survey {
             free_bytes: status.get_usable_bytes(),
             replica_count: min_replica_count.max(status.replicas.len() as u64),
             has_new_replica: false,
+            is_draining: observation.is_draining,
             host: status.host,
         };
     }
@@ -313,8 +316,8 @@ impl Surveyor {
         }
         let _lock = self.lock.lock().await;
         while !is_fresh() {
-            let hosts = self.io.get_local_catalog().await?.hosts;
-            let generation = self.start_calls(hosts.values());
+            let CatalogCopy { hosts, policy, .. } = self.io.get_local_catalog().await?;
+            let generation = self.start_calls(hosts.values(), &policy);
             let start = io.get_time();
             let max_straggler_count = get_max_straggler_count(hosts.len());
             loop {
@@ -345,13 +348,19 @@ impl Surveyor {
     }
 
     /// Returns the survey's generation.
-    fn start_calls<'a>(self: &Rc<Self>, hosts: impl Iterator<Item = &'a HostInfo>) -> u64 {
+    fn start_calls<'a>(
+        self: &Rc<Self>,
+        hosts: impl Iterator<Item = &'a HostInfo>,
+        policy: &ClusterPolicy,
+    ) -> u64 {
         let mut survey = self.state.borrow_mut();
+        survey.apply_policy(policy);
         let generation = survey.generation;
         let mut nodes = Vec::new();
         for host in hosts {
             let observation = survey.hosts.entry(host.get_id()).or_insert_with(|| Observation {
                 host: host.clone(),
+                is_draining: policy.is_draining(host.get_id()),
                 reachability: Reachability::Unknown,
                 has_answered: false,
                 is_being_asked: false,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::lock::Mutex;
-use qvol_core::{Call, CatalogCopy, HostInfo, NodeId};
+use qvol_core::{Call, CatalogCopy, ClusterPolicy, HostInfo, NodeId};
 
 use super::{
     io::{CALL_TIMEOUT, Failure, Io},
@@ -66,6 +66,10 @@ pub(super) struct SyncState {
     pub is_yielding_lease: bool,
     pub host_name: String,
     identity_value: Option<String>,
+    /// The value of [`POLICY_TOKEN_KEY`] that came with `stored_policy`.
+    pub policy_token: Option<String>,
+    /// The store's policy at the last poll. The node has merged it.
+    pub stored_policy: Arc<ClusterPolicy>,
     pub host_count: usize,
     /// `None` until the first full sync of `history`.
     cursor: Option<Cursor>,
@@ -161,8 +165,13 @@ impl Syncer {
             return Ok(());
         }
         self.state.borrow_mut().started_poll_count += 1;
-        let catalog = self.read_local_catalog().await?;
-        let head = self.poll_identity(catalog.store_version).await?;
+        let mut catalog = self.read_local_catalog().await?;
+        let (head, policy_token) = self.poll_identity(catalog.store_version).await?;
+        if policy_token != self.state.borrow().policy_token {
+            self.read_policy().await?;
+            catalog = self.read_local_catalog().await?;
+        }
+        self.surveyor.state.borrow_mut().apply_policy(&catalog.policy);
         // Until the repair ends, the node's cache is newer than the store.
         if self.state.borrow().is_repaired {
             if is_background && self.is_full_sync_deferred(&catalog) {
@@ -174,6 +183,17 @@ impl Syncer {
         }
         let mut state = self.state.borrow_mut();
         state.last_successful_poll = state.started_poll_count;
+        Ok(())
+    }
+
+    /// A damaged policy counts as empty, so the reconciler replaces it with the nodes' copy.
+    async fn read_policy(&self) -> Result<(), Failure> {
+        let (_, [token, policy]) = self.io.get_entries([POLICY_TOKEN_KEY, POLICY_KEY]).await?;
+        let policy =
+            Arc::new(policy.as_ref().and_then(decode::<ClusterPolicy>).unwrap_or_default());
+        self.io.merge_policy(self.node, policy.clone()).await?;
+        let mut state = self.state.borrow_mut();
+        (state.policy_token, state.stored_policy) = (token.and_then(|it| it.value), policy);
         Ok(())
     }
 
@@ -208,14 +228,18 @@ impl Syncer {
     }
 
     /// Starts a new history if the store is empty or has gone back, and raises an older format version.
-    /// `cached_version` shows a restore that came before this node's start.
-    async fn poll_identity(&self, cached_version: (u64, Revision)) -> Result<Head, StoreError> {
+    /// `cached_version` shows a restore that came before this node's start. Also returns the policy's token.
+    async fn poll_identity(
+        &self,
+        cached_version: (u64, Revision),
+    ) -> Result<(Head, Option<String>), StoreError> {
         let io = &self.io;
         loop {
             // Taken before the request, because a concurrent commit advances it.
             let known_head_revision = self.state.borrow().head_revision;
-            let keys = [IDENTITY_KEY, HEAD_KEY, REPAIRED_KEY, LEADER_KEY];
-            let (revision, [identity, head, repaired, leader]) = self.io.get_entries(keys).await?;
+            let keys = [IDENTITY_KEY, HEAD_KEY, REPAIRED_KEY, LEADER_KEY, POLICY_TOKEN_KEY];
+            let (revision, [identity, head, repaired, leader, policy_token]) =
+                self.io.get_entries(keys).await?;
             let Identity { format_version, history } = self.read_identity(identity.as_ref())?;
             let history_revision = identity.as_ref().map_or(0, |entry| entry.revision);
             let identity_value = identity.and_then(|entry| entry.value);
@@ -251,7 +275,7 @@ impl Syncer {
                     health.is_repairing = !state.is_repaired;
                     health.reconciler = leader.as_ref().and_then(|entry| entry.value.clone());
                     state.leader = leader;
-                    return Ok(head);
+                    return Ok((head, policy_token.and_then(|entry| entry.value)));
                 }
                 let (mut history, mut writes) = (history, Vec::new());
                 // For a node that has seen the current format, an older one shows a restore.

@@ -16,7 +16,7 @@ fn count_listed_volumes(cluster: &Cluster, index: usize) -> usize {
 }
 
 fn is_draining(cluster: &mut Cluster, observer: usize, index: usize) -> bool {
-    cluster.get_catalog(observer).hosts[&get_node_id(index)].is_draining
+    cluster.get_catalog(observer).policy.is_draining(get_node_id(index))
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn drain_of_a_dead_host_is_visible_and_can_be_cancelled() {
     }
     cluster.start_host(2);
     cluster.run_for(CONVERGENCE_TIME);
-    assert!(!cluster.get_host_status(2).host.is_draining);
+    assert!(!is_draining(&mut cluster, 2, 2));
     cluster.assert_converged();
 }
 
@@ -87,7 +87,7 @@ fn restore_does_not_revive_the_cancelled_drain_of_a_dead_host() {
     cluster.create_volume(0, "disk", &[2]).unwrap();
     cluster.store = backup;
     cluster.run_for(CONVERGENCE_TIME);
-    assert!(!cluster.get_host_status(2).host.is_draining);
+    assert!(!is_draining(&mut cluster, 2, 2));
     assert!(count_listed_volumes(&cluster, 2) > 0);
     cluster.assert_converged();
 }
@@ -107,7 +107,7 @@ fn crash_does_not_revive_a_cancelled_drain() {
         cluster.run_for(from_secs(30));
         cluster.start_host(2);
         cluster.run_for(CONVERGENCE_TIME);
-        assert!(!cluster.get_host_status(2).host.is_draining, "seed={seed}");
+        assert!(!is_draining(&mut cluster, 2, 2), "seed={seed}");
     }
 }
 

@@ -268,7 +268,7 @@ fn drain_of_a_dead_host_moves_its_volumes_and_ends_when_it_returns() {
     assert!(cluster.list_volumes().values().all(|record| !record.nodes.contains(&get_node_id(2))));
     cluster.start_host(2);
     cluster.run_for(CONVERGENCE_TIME);
-    assert!(cluster.get_host_status(2).host.is_draining);
+    assert!(cluster.get_catalog(2).policy.is_draining(get_node_id(2)));
     cluster.assert_converged();
 }
 

@@ -245,8 +245,8 @@ fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
     let mut cluster = Cluster::new(5);
     cluster.create_volumes(60);
     cluster.run_operation(0, Operation::DrainHost("host2".into())).unwrap();
-    cluster.wait_until("the host acknowledges", |cluster| {
-        matches!(cluster.list_intents()[0].action, Action::Drain { is_acknowledged: true, .. })
+    cluster.wait_until("the drain is recorded", |cluster| {
+        matches!(cluster.list_intents()[0].action, Action::Drain { .. })
     });
     let backup = cluster.store.clone();
     cluster.run_operation(0, Operation::CancelDrain("host2".into())).unwrap();
@@ -256,7 +256,8 @@ fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
     cluster.store = backup;
     cluster.run_for(CONVERGENCE_TIME);
     let status = cluster.get_host_status(2);
-    assert_eq!((status.host.is_draining, status.replicas.len()), (false, replica_count));
+    let is_draining = cluster.get_catalog(2).policy.is_draining(get_node_id(2));
+    assert_eq!((is_draining, status.replicas.len()), (false, replica_count));
 
     cluster.run_operation(0, Operation::DrainHost("host2".into())).unwrap();
     cluster.store = MemoryStore::default();

@@ -17,7 +17,7 @@ fn first_start_raises_the_format_version_so_that_earlier_releases_leave_the_stor
     cluster.write_store(vec![(IDENTITY_KEY.into(), serde_json::to_string(&old).ok())]);
     cluster.start_host(1);
     cluster.run_for(from_secs(1));
-    assert_eq!(get_identity(&cluster), Identity { format_version: 3, ..old });
+    assert_eq!(get_identity(&cluster), Identity { format_version: 4, ..old });
     cluster.start_hosts(0..3);
     cluster.run_for(CONVERGENCE_TIME);
     cluster.assert_converged();

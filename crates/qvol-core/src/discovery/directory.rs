@@ -2,20 +2,14 @@
 
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
-use crate::{CatalogCopy, HostInfo, NodeId};
-
-/// Every node fetches each new version of a host's record, and a drain request can be repeated.
-const MIN_RENEWAL_SECONDS: u64 = 5;
+use crate::{CatalogCopy, ClusterPolicy, HostInfo, NodeId};
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Directory {
     catalog: CatalogCopy,
     /// The truth about this host. `None` in a standalone frontend.
     own_host: Option<HostInfo>,
-    /// A newer record has cleared this host's draining flag, which a disk may still have.
-    is_drain_cancelled: bool,
-    /// Neither the cache nor a disk has shown this host's draining flag.
-    is_draining_unknown: bool,
+    /// Of the hosts and the policy.
     host_digest: u64,
     has_changed: bool,
     last_chosen_host: Option<NodeId>,
@@ -25,21 +19,17 @@ pub(crate) fn hash_pair(left: u64, right: u64) -> u64 {
     fastrand::Rng::with_seed(left ^ right.rotate_left(32)).u64(..)
 }
 
+fn hash_host(id: NodeId, host: &HostInfo) -> u64 {
+    hash_pair(id.0 ^ u64::from(host.generation), host.version)
+}
+
 impl Directory {
     pub fn new(catalog: CatalogCopy) -> Self {
-        let host_digest = catalog
-            .hosts
-            .iter()
-            .fold(0, |digest, (id, host)| digest ^ hash_pair(id.0, host.version));
-        Self {
-            catalog,
-            own_host: None,
-            is_drain_cancelled: false,
-            is_draining_unknown: false,
-            host_digest,
-            has_changed: false,
-            last_chosen_host: None,
-        }
+        let host_digest =
+            catalog.hosts.iter().fold(catalog.policy.compute_digest(), |digest, (id, host)| {
+                digest ^ hash_host(*id, host)
+            });
+        Self { catalog, own_host: None, host_digest, has_changed: false, last_chosen_host: None }
     }
 
     pub fn get_catalog(&self) -> &CatalogCopy {
@@ -74,18 +64,9 @@ impl Directory {
         std::mem::take(&mut self.has_changed)
     }
 
-    /// Publishes `host` with its cached draining flag. Without one, the record has the lowest version until
-    /// a disk is open, because a newer record with a clear flag cancels a drain.
-    pub fn start_own_host(&mut self, host: HostInfo, unix_time: u64) {
-        let cached_flag = self.catalog.hosts.get(&host.get_id()).map(|known| known.is_draining);
-        self.is_draining_unknown = cached_flag.is_none();
-        let host = HostInfo { is_draining: cached_flag.unwrap_or(false), ..host };
-        self.set_own_host(host, if self.is_draining_unknown { 0 } else { unix_time });
-    }
-
     /// Publishes `host` as this host's record. `unix_time` makes its version win over an earlier
     /// record that a wiped disk no longer remembers.
-    fn set_own_host(&mut self, mut host: HostInfo, unix_time: u64) {
+    pub fn set_own_host(&mut self, mut host: HostInfo, unix_time: u64) {
         let known = self.catalog.hosts.get(&host.get_id());
         host.version = known.map_or(0, |known| known.version);
         if known != Some(&host) {
@@ -93,37 +74,6 @@ impl Directory {
             self.insert_host(host.get_id(), host.clone());
         }
         self.own_host = Some(host);
-    }
-
-    /// Publishes the draining flag of this host's disks. Returns false instead if that drain has been
-    /// cancelled, and the caller must then clear their flag.
-    pub fn publish_draining_flag(&mut self, is_draining: bool, unix_time: u64) -> bool {
-        self.is_drain_cancelled &= is_draining;
-        let is_draining = is_draining && !self.is_drain_cancelled;
-        if let Some(host) = self.own_host.take_if(|host| host.is_draining != is_draining) {
-            self.set_own_host(HostInfo { is_draining, ..host }, unix_time);
-        }
-        if std::mem::take(&mut self.is_draining_unknown) {
-            self.raise_own_version(unix_time);
-        }
-        !self.is_drain_cancelled
-    }
-
-    fn raise_own_version(&mut self, version: u64) {
-        if let Some(host) = &self.own_host {
-            self.merge_host(host.get_id(), &HostInfo { version, ..host.clone() });
-        }
-    }
-
-    /// Makes a new drain of this host outrank the cancellations that it has not heard of yet.
-    pub fn record_drain_request(&mut self, unix_time: u64) {
-        self.is_drain_cancelled = false;
-        if let Some(host) = &self.own_host
-            && host.is_draining
-            && host.version.saturating_add(MIN_RENEWAL_SECONDS) <= unix_time
-        {
-            self.raise_own_version(unix_time);
-        }
     }
 
     /// Publishes this host's `disks`, if they have changed.
@@ -134,26 +84,38 @@ impl Directory {
     }
 
     pub fn merge_host(&mut self, id: NodeId, host: &HostInfo) {
-        let known = self.catalog.hosts.get(&id);
-        // A drain may have given another record of this host the same version.
-        let is_own = self.own_host.as_ref().is_some_and(|own_host| own_host.name == host.name);
-        let is_news = |known: &HostInfo| {
-            known.version < host.version
-                || (is_own && known.version == host.version && known != host)
-        };
-        if !known.is_none_or(is_news) || id != host.get_id() {
+        let get_rank = |host: &HostInfo| (host.generation, host.version);
+        let is_news = self.catalog.hosts.get(&id).is_none_or(|known| {
+            // A restart within one second can give two records of this host the same version.
+            let is_own = self.own_host.as_ref() == Some(known);
+            get_rank(known) < get_rank(host)
+                || (is_own && get_rank(known) == get_rank(host) && known != host)
+        });
+        if !is_news || id != host.get_id() || self.catalog.policy.is_banned(id, host.generation) {
             return;
         }
         self.insert_host(id, host.clone());
-        if let Some(mut own_host) = self.own_host.take_if(|own_host| own_host.name == host.name) {
-            if self.is_draining_unknown {
-                own_host.is_draining = host.is_draining;
-            } else if own_host.is_draining && !host.is_draining && host.version > own_host.version {
-                // The drain was cancelled in this host's absence, or after its cache was last saved.
-                (own_host.is_draining, self.is_drain_cancelled) = (false, true);
-            }
+        if let Some(own_host) = self.own_host.take_if(|own_host| own_host.name == host.name) {
             self.set_own_host(own_host, 0);
         }
+    }
+
+    /// Also forgets the other hosts that `other` removes.
+    pub fn merge_policy(&mut self, other: &ClusterPolicy) {
+        let mut policy = ClusterPolicy::clone(&self.catalog.policy);
+        policy.merge(other);
+        if policy == *self.catalog.policy {
+            return;
+        }
+        self.host_digest ^= self.catalog.policy.compute_digest() ^ policy.compute_digest();
+        let is_removed = |id: &NodeId, host: &mut HostInfo| {
+            policy.is_banned(*id, host.generation) && self.own_host.as_ref() != Some(host)
+        };
+        for (id, host) in Arc::make_mut(&mut self.catalog.hosts).extract_if(.., is_removed) {
+            self.host_digest ^= hash_host(id, &host);
+        }
+        self.catalog.policy = Arc::new(policy);
+        self.has_changed = true;
     }
 
     pub fn merge_hosts(&mut self, hosts: &Arc<BTreeMap<NodeId, HostInfo>>) {
@@ -162,9 +124,10 @@ impl Directory {
         }
     }
 
-    /// Replaces everything but the hosts.
+    /// Replaces everything but the hosts and the policy.
     pub fn set_volumes(&mut self, catalog: CatalogCopy) {
-        let catalog = CatalogCopy { hosts: self.catalog.hosts.clone(), ..catalog };
+        let (hosts, policy) = (self.catalog.hosts.clone(), self.catalog.policy.clone());
+        let catalog = CatalogCopy { hosts, policy, ..catalog };
         self.has_changed |= catalog != self.catalog;
         self.catalog = catalog;
     }
@@ -180,9 +143,9 @@ impl Directory {
     }
 
     fn insert_host(&mut self, id: NodeId, host: HostInfo) {
-        self.host_digest ^= hash_pair(id.0, host.version);
+        self.host_digest ^= hash_host(id, &host);
         if let Some(replaced) = Arc::make_mut(&mut self.catalog.hosts).insert(id, host) {
-            self.host_digest ^= hash_pair(id.0, replaced.version);
+            self.host_digest ^= hash_host(id, &replaced);
         }
         self.has_changed = true;
     }

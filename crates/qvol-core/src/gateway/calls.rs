@@ -161,6 +161,10 @@ impl Gateway {
                 Some(Reply::Deletions(self.shards.list_unrecorded_deletions(*first_volume)))
             }
             HostCall::ChangeDisk(change) => return self.queue_disk_change(from, token, change),
+            HostCall::MergePolicy(policy) => {
+                self.context.directory.merge_policy(policy);
+                Some(Reply::Done)
+            }
             HostCall::ListCopies(volume) => self.list_copies(*volume),
             HostCall::GetListing(name) => {
                 let volumes = &self.get_catalog().volumes;
@@ -174,8 +178,6 @@ impl Gateway {
             _ => {
                 if let HostCall::TombstoneVolume(volume) = call {
                     self.controllers.remove(&volume);
-                } else if call == HostCall::SetDraining(true) {
-                    self.context.directory.record_drain_request(self.context.unix_time);
                 }
                 let caller =
                     Caller { endpoint: from, token, allocating_volume: None, excluded_slot: None };

@@ -208,11 +208,16 @@ impl Gateway {
         let mut catalog = CatalogCopy::default();
         if host_digest != directory.get_host_digest() {
             catalog.hosts = directory.get_catalog().hosts.clone();
+            catalog.policy = directory.get_catalog().policy.clone();
         }
         if directory.get_catalog().volumes.len() <= MAX_SENT_VOLUME_COUNT
             && volume_digest.is_some_and(|digest| digest != directory.compute_volume_digest())
         {
-            catalog = CatalogCopy { hosts: catalog.hosts, ..directory.get_catalog().clone() };
+            catalog = CatalogCopy {
+                hosts: catalog.hosts,
+                policy: catalog.policy,
+                ..directory.get_catalog().clone()
+            };
         }
         if !catalog.hosts.is_empty() || !catalog.volumes.is_empty() {
             self.context.send(from, Message::Catalog(catalog));
@@ -220,6 +225,7 @@ impl Gateway {
     }
 
     pub(super) fn handle_catalog(&mut self, catalog: CatalogCopy) {
+        self.context.directory.merge_policy(&catalog.policy);
         self.context.directory.merge_hosts(&catalog.hosts);
         if self.is_taking_volumes_from_peers() && !catalog.volumes.is_empty() {
             self.context.directory.set_volumes(catalog);

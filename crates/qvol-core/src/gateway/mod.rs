@@ -47,7 +47,7 @@ use crate::{
 
 #[derive(Clone, Debug)]
 pub enum Role {
-    /// Runs controllers, serves clients and speaks for its shards. `version` and `is_draining` are ignored.
+    /// Runs controllers, serves clients and speaks for its shards. `version` is ignored.
     Host(HostInfo),
     /// Only serves clients (`qvol attach`). It accepts no peer connection. If `preferred_controller`
     /// is `id`, it runs its volumes' controllers itself, which needs a host certificate.
@@ -145,7 +145,7 @@ impl Gateway {
         (context.machine, context.unix_time) = (machine, start_time.as_secs());
         let preferred_controller = match role {
             Role::Host(host) => {
-                context.directory.start_own_host(host, context.unix_time);
+                context.directory.set_own_host(host, context.unix_time);
                 Some(id)
             }
             Role::Frontend { preferred_controller, .. } => preferred_controller,

@@ -14,11 +14,11 @@ use crate::{
 /// One suffices. The others may be down, or missing from one side's catalog.
 const RENDEZVOUS_HOST_COUNT: usize = 3;
 
-/// Draining hosts rank last, because a retired host stays in the catalog.
+/// Draining hosts rank last, because a retired host stays in the catalog until it is removed.
 pub(super) fn list_rendezvous_hosts(catalog: &CatalogCopy, frontend: NodeId) -> Vec<NodeId> {
     let mut ranks = Vec::from_iter(
-        (catalog.hosts.iter())
-            .map(|(node, host)| (host.is_draining, hash_pair(frontend.0, node.0), *node)),
+        (catalog.hosts.keys())
+            .map(|node| (catalog.policy.is_draining(*node), hash_pair(frontend.0, node.0), *node)),
     );
     if ranks.len() > RENDEZVOUS_HOST_COUNT {
         ranks.select_nth_unstable(RENDEZVOUS_HOST_COUNT);

@@ -147,7 +147,8 @@ fn choose_slots(
             let mut disks = shards.list_usable_disks(context);
             disks.retain(|(slot, ..)| is_allowed(*slot));
             let pending = find_pending(*volume);
-            if pending.is_empty() && context.is_stopping {
+            let is_draining = context.directory.get_catalog().policy.is_draining(context.id);
+            if pending.is_empty() && (context.is_stopping || is_draining) {
                 return refuse("is draining or stopping");
             }
             let best = disks.into_iter().max_by_key(|(slot, space, replica_count)| {

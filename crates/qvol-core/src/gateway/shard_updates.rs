@@ -2,7 +2,7 @@
 
 use super::Gateway;
 use crate::{
-    Endpoint, GatewayUpdate, HostCall, Location, Message, NodeId, ShardUpdate, Slot, VolumeConfig,
+    Endpoint, GatewayUpdate, Location, Message, NodeId, ShardUpdate, Slot, VolumeConfig,
     VolumeLocation, WitnessedStamp, timing::ORPHAN_DELAY,
 };
 
@@ -12,16 +12,6 @@ impl Gateway {
         let was_opening = self.shards.list_unopened_slots().any(|other| other == slot);
         if !self.shards.apply_update(context, slot, &update) {
             return self.send_gateway_update(slot, Vec::new());
-        }
-        // The disk of a partial view is not listed yet.
-        let is_draining =
-            update.disk.is_draining || self.shards.list_disks().any(|(_, disk)| disk.is_draining);
-        if !context.directory.publish_draining_flag(is_draining, context.unix_time)
-            && update.disk.is_draining
-            && !update.disk.is_hung
-        {
-            let (token, call) = (context.allocate_token(), HostCall::SetDraining(false));
-            context.send(Endpoint::shard(context.id, slot), Message::CallHost { token, call });
         }
         context.is_restarted |= was_opening && self.shards.get_configs().next().is_some();
         self.lookups.is_dirty |= was_opening;

@@ -84,7 +84,6 @@ pub(crate) struct DiskSummary {
     pub lost_cohorts: Vec<crate::CohortId>,
     pub space: DiskSpace,
     pub marker: MarkerState,
-    pub is_draining: bool,
     pub is_hung: bool,
     pub is_pinned: bool,
     pub resync_limits: ResyncLimits,

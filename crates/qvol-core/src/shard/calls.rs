@@ -89,6 +89,7 @@ fn run_call(
         | HostCall::ListUnrecordedDeletions { .. }
         | HostCall::GetListing(_)
         | HostCall::ChangeDisk(_)
+        | HostCall::MergePolicy(_)
         | HostCall::CommandReplica(_) => {
             return Err(CallError::NotFound);
         }
@@ -115,10 +116,6 @@ fn run_call(
             declare_copy_exact(context, disk, replicas, boot_number)?
         }
         HostCall::SyncDisks | HostCall::SyncSlots(_) => disk.save_node_record(),
-        HostCall::SetDraining(is_draining) => {
-            disk.record.is_draining = is_draining;
-            disk.save_node_record();
-        }
         HostCall::SetResyncLimits(limits) => {
             limits
                 .as_ref()

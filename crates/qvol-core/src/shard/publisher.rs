@@ -129,7 +129,6 @@ fn summarize_disk(
         constant_stamps,
         space: disk.storage.get_space(),
         marker,
-        is_draining: record.is_draining,
         is_hung: disk.has_failed_probe
             || disk.is_hung(context)
             || disk.storage.is_write_back_failing(),

@@ -22,7 +22,6 @@ pub(super) struct NodeRecord {
     pub wal_identity: Option<WalIdentity>,
     /// `None` up to version 0.2.0.
     pub cohorts: Option<StoredCohorts>,
-    pub is_draining: bool,
     pub resync_limits: Option<ResyncLimits>,
 }
 

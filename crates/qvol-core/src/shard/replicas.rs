@@ -77,9 +77,6 @@ impl Replicas {
                 (required_bytes, LeaseState::new(context.now));
             return Ok(pending.id);
         }
-        if disk.record.is_draining {
-            return Err(format!("host {host} is draining or stopping"));
-        }
         let id = ReplicaId(context.rng.u64(..));
         disk.storage.create_replica(id).map_err(|error| format!("host {host}: {error}"))?;
         let cohort = disk.choose_cohort(context, self);

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use qvol_core::{CatalogCopy, HostInfo, NodeId, VolumeId, VolumeLocation};
+use qvol_core::{CatalogCopy, ClusterPolicy, HostInfo, NodeId, VolumeId, VolumeLocation};
 use serde::de::DeserializeOwned;
 
 const MAGICS: [&[u8]; 4] = [b"qvolcat1", b"qvolcat2", b"qvolcat3", b"qvolcat4"];
@@ -27,7 +27,7 @@ fn convert_location((volume, nodes): Location) -> VolumeLocation {
     VolumeLocation { volume: VolumeId(u64::from_le_bytes(volume)), nodes }
 }
 
-fn convert_host((id, host): (Id, Host)) -> (NodeId, HostInfo) {
+fn convert_host((id, host): (Id, Host), policy: &mut ClusterPolicy) -> (NodeId, HostInfo) {
     let (name, rack, peer_address, admin_address, nbd_socket, nbd_address, is_draining, version) =
         host;
     let host = HostInfo {
@@ -36,16 +36,18 @@ fn convert_host((id, host): (Id, Host)) -> (NodeId, HostInfo) {
         admin_address,
         nbd_socket,
         nbd_address,
-        is_draining,
         version,
         ..HostInfo::new(name, rack)
     };
-    (NodeId(u64::from_le_bytes(id)), host)
+    let node = NodeId(u64::from_le_bytes(id));
+    policy.merge_legacy_drain(node, is_draining, version);
+    (node, host)
 }
 
 pub(super) fn decode_catalog(magic: &[u8], mut body: &[u8]) -> Option<CatalogCopy> {
     let version = MAGICS.iter().position(|other| *other == magic)? + 1;
-    let hosts = take_map(&mut body)?.into_iter().map(convert_host).collect();
+    let mut policy = ClusterPolicy::default();
+    let hosts = take_map(&mut body)?.into_iter().map(|it| convert_host(it, &mut policy)).collect();
     let volumes = take_map::<String, _>(&mut body)?.into_iter();
     let volumes = BTreeMap::from_iter(volumes.map(|(name, it)| (name, convert_location(it))));
     let mut duplicates: BTreeMap<String, Vec<_>> = BTreeMap::new();
@@ -73,6 +75,7 @@ pub(super) fn decode_catalog(magic: &[u8], mut body: &[u8]) -> Option<CatalogCop
     // The checksum does not cover the version, but a body of another version has another length.
     body.is_empty().then(|| CatalogCopy {
         hosts: Arc::new(hosts),
+        policy: Arc::new(policy),
         volumes: Arc::new(volumes),
         duplicates: Arc::new(duplicates),
         abandoned_volumes: Arc::new(abandoned_volumes),

@@ -90,6 +90,13 @@ impl World {
         self.wait_for_call(token)
     }
 
+    /// Makes `node` admit no new replica. The other hosts learn of that by gossip.
+    pub fn drain_host(&mut self, node: NodeIndex) {
+        let mut policy = qvol_core::ClusterPolicy::default();
+        policy.set_draining(self.get_node_id(node), true, 1);
+        self.call_host(node, HostCall::MergePolicy(policy.into())).expect("the host is running");
+    }
+
     pub fn call_volume(
         &mut self,
         via: NodeIndex,

@@ -129,10 +129,9 @@ fn build_host(index: NodeIndex) -> HostInfo {
         admin_address: format!("{name}:2"),
         nbd_socket: None,
         nbd_address: None,
-        disks: Default::default(),
-        is_draining: false,
         version: 1,
         name,
+        ..HostInfo::default()
     }
 }
 

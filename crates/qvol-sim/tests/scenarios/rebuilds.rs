@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{HostCall, ResyncLimits, Settings};
+use qvol_core::{ResyncLimits, Settings};
 
 use crate::{cluster::*, guests::Guest};
 
@@ -220,7 +220,7 @@ fn start_cluster_with_small_disk(capacity_bytes: u64) -> (Cluster, Vec<Guest>, C
     guests.iter().for_each(|guest| fill_volume(&mut cluster, guest.client, 8 * MIB));
     let volume = cluster.create_volumes(MIB, &[vec![A, C, D]])[0];
     let client = cluster.add_client(A, volume);
-    cluster.call_host(B, HostCall::SetDraining(true)).unwrap();
+    cluster.drain_host(B);
     cluster.set_disk_conditions(D, DiskConditions { capacity_bytes, ..Default::default() });
     cluster.cut_power(C);
     (cluster, guests, client)
@@ -265,7 +265,7 @@ fn a_replica_in_doubt_makes_room_for_its_successor_unless_it_has_an_only_copy() 
         let mut cluster = start_cluster(8 * MIB, 16 * MIB);
         // No rule can drop a repair within the controller's own host.
         cluster.attach_writer(D);
-        cluster.call_host(D, HostCall::SetDraining(true)).unwrap();
+        cluster.drain_host(D);
         let old = cluster.get_member(C);
         for node in [A, B].into_iter().filter(|_| has_only_copy) {
             let member = cluster.get_member(node);
@@ -296,7 +296,7 @@ fn set_capacity(cluster: &mut Cluster, node: NodeIndex, capacity_bytes: u64) {
 fn a_replica_in_doubt_is_kept_if_it_became_an_only_copy_before_its_deletion_could_make_room() {
     let mut cluster = start_cluster(8 * MIB, 16 * MIB);
     cluster.attach_writer(D);
-    cluster.call_host(D, HostCall::SetDraining(true)).unwrap();
+    cluster.drain_host(D);
     let old = cluster.get_member(C);
     set_capacity(&mut cluster, C, 8 * MIB);
     cluster.copy_directory(C);
@@ -320,7 +320,7 @@ fn a_replica_in_doubt_is_kept_if_it_became_an_only_copy_before_its_deletion_coul
 fn replicas_in_doubt_make_room_together_if_none_is_large_enough() {
     const SIZE_BYTES: u64 = 4 * MIB;
     let mut cluster = start_cluster(SIZE_BYTES, 16 * MIB);
-    cluster.call_host(D, HostCall::SetDraining(true)).unwrap();
+    cluster.drain_host(D);
     for volume in cluster.create_volumes(SIZE_BYTES, &[vec![A, B, C], vec![A, B, C]]) {
         let client = cluster.add_client(A, volume);
         cluster.run_until(TIMEOUT, |world| world.is_connected(client));

@@ -192,15 +192,13 @@ fn wait_for_drain(client: &Client, output: Output, name: &str) -> anyhow::Result
         {
             bail!("{name} cannot finish {}; {}", problem.cause, problem.action);
         }
-        // The flag is briefly clear when a host that was drained in its absence returns.
-        let is_unconfirmed = host.replica_count == 0 && !host.has_listed_replicas();
-        if is_unconfirmed || (!host.is_draining && host.replica_count > 0) {
+        ensure!(host.is_draining || host.replica_count == 0, "the drain of {name} was cancelled");
+        if host.replica_count == 0 && !host.has_listed_replicas() {
             let mut intents = client.list_intents()?.into_iter();
             let drain = intents.find(|it| it.kind == IntentKind::Drain && it.name == name);
-            ensure!(host.is_draining || drain.is_some(), "the drain of {name} was cancelled");
             let diverged = drain.map(|drain| drain.diverged_volumes).unwrap_or_default();
             ensure!(
-                !is_unconfirmed || diverged.is_empty(),
+                diverged.is_empty(),
                 "{name} last reported diverged replicas of {}, perhaps with writes that those volumes lack; \
                  keep its disk (runbook: QvolReplicaDiverged)",
                 join_names(&diverged)

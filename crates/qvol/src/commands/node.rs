@@ -183,8 +183,10 @@ fn describe_host(name: &str, host: &NodeConfig, disks: &DiskSet) -> HostInfo {
         admin_address: host.get_admin_address(name),
         nbd_socket: host.nbd_socket.to_str().map(String::from),
         nbd_address: host.get_nbd_address(name),
-        is_draining: false,
         disks: disks.list_modes(),
+        generation: 0,
+        release: env!("CARGO_PKG_VERSION").to_owned(),
+        feature_level: qvol_core::MAX_FEATURE_LEVEL,
         version: 0,
     }
 }

@@ -487,10 +487,10 @@ impl Membership {
         let mean_free_bytes = context.peers.get_mean_free_bytes().max(1 << 30);
         let mut candidates: Vec<PlacementCandidate<'_>> = hosts
             .iter()
-            .filter(|(node, host)| {
+            .filter(|(node, _)| {
                 // A wiped host has no peers to send heartbeats to, so it only seems to be down.
                 let is_outgoing = outgoing.is_some_and(|member| member.node == **node);
-                !host.is_draining
+                !context.directory.get_catalog().policy.is_draining(**node)
                     && !staying.contains(node)
                     && (is_outgoing || !context.peers.is_down(**node, context.now))
                     && !self.refusals.iter().any(|(refuser, _)| refuser == *node)

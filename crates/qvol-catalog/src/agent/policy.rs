@@ -1,0 +1,71 @@
+//! Changes the [`ClusterPolicy`] in the store, and keeps the store's copy and the node's merged.
+
+use std::{rc::Rc, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use qvol_core::{BASE_FEATURE_LEVEL, CatalogCopy, ClusterPolicy, HostCall};
+
+use super::{context::Context, io::Failure};
+use crate::{Guard, IntentError, Transaction, records::*};
+
+/// How long a change waits for the hosts to take it. The others get it from their peers or the store.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Commits `change` of the policy together with `transaction`, and then passes it to all hosts.
+/// `change` gets the node's catalog and the store's history number.
+pub(super) async fn update_policy(
+    context: &Rc<Context>,
+    transaction: Transaction,
+    change: impl Fn(&mut ClusterPolicy, &CatalogCopy, u64) -> Result<(), IntentError>,
+) -> Result<Result<(), IntentError>, Failure> {
+    context.syncer.refresh().await?;
+    // The token first, because the node's policy includes the stored one of at least that token.
+    let token = context.syncer.state.borrow().policy_token.clone();
+    let catalog = context.io.get_local_catalog().await?;
+    let history = context.syncer.state.borrow().history;
+    let mut policy = ClusterPolicy::clone(&catalog.policy);
+    let result = change(&mut policy, &catalog, history)
+        .and_then(|()| policy.check_growth(&catalog.policy).map_err(IntentError::Refused));
+    if result.is_err() {
+        return Ok(result);
+    }
+    write_policy(context, token, &policy, transaction).await?;
+    let (io, policy) = (&context.io, Arc::new(policy));
+    io.merge_policy(context.node, policy.clone()).await?;
+    let publish = stream::iter(catalog.hosts.keys()).for_each_concurrent(None, async |node| {
+        _ = io.call_host(*node, HostCall::MergePolicy(policy.clone())).await;
+    });
+    io.run_until(io.get_time() + PUBLICATION_TIMEOUT, publish).await;
+    Ok(Ok(()))
+}
+
+async fn write_policy(
+    context: &Context,
+    token: Option<String>,
+    policy: &ClusterPolicy,
+    mut transaction: Transaction,
+) -> Result<(), Failure> {
+    transaction.guards.push(Guard::Equals(POLICY_TOKEN_KEY.into(), token));
+    transaction.writes.push((POLICY_TOKEN_KEY.into(), Some(encode(&context.io.generate_id()))));
+    transaction.writes.push((POLICY_KEY.into(), Some(encode(policy))));
+    Ok(context.committer.commit(transaction).await?)
+}
+
+/// Writes the decisions that the nodes know and the store lacks, as after a wipe or a restore. A new
+/// cluster, or one from a release before 0.3.0, gets the highest version that all its hosts have.
+pub(super) async fn restore_policy(context: &Rc<Context>) -> Result<(), Failure> {
+    let (token, stored, is_repaired) = {
+        let state = context.syncer.state.borrow();
+        (state.policy_token.clone(), state.stored_policy.clone(), state.is_repaired)
+    };
+    let catalog = context.io.get_local_catalog().await?;
+    let mut policy = ClusterPolicy::clone(&catalog.policy);
+    if policy.cluster_version == 0 && is_repaired {
+        policy.cluster_version = catalog.get_min_feature_level().max(BASE_FEATURE_LEVEL);
+    }
+    if policy != *stored {
+        write_policy(context, token, &policy, Transaction::default()).await?;
+        context.syncer.refresh().await?;
+    }
+    Ok(())
+}

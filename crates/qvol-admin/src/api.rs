@@ -70,6 +70,11 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(list_hosts))
         .routes(routes!(get_nbd_listeners))
         .routes(routes!(start_drain, cancel_drain))
+        .routes(routes!(remove_host))
+        .routes(routes!(revoke_certificate))
+        .routes(routes!(policy::get_policy))
+        .routes(routes!(policy::get_upgrade))
+        .routes(routes!(policy::finalize_upgrade))
         .routes(routes!(declare_copy_exact))
         .routes(routes!(check_stop))
         .routes(routes!(set_resync_limits))
@@ -557,6 +562,18 @@ async fn get_nbd_listeners(State(service): Shared, path: Name) -> JsonResult<Nbd
 #[utoipa::path(put, path = "/v1/hosts/{name}/drain", params(Name), responses((status = OK, description = "Success")))]
 async fn start_drain(State(service): Shared, path: Name) -> ApiResult<()> {
     service.execute_intent(Operation::DrainHost(path.name)).await
+}
+
+/// Forgets a host that is ok to stop, and revokes its certificates. Needs the store.
+#[utoipa::path(delete, path = "/v1/hosts/{name}", params(Name), responses((status = OK, description = "Success")))]
+async fn remove_host(State(service): Shared, path: Name) -> ApiResult<()> {
+    policy::remove_host(&service, path.name).await
+}
+
+/// Revokes the certificate whose serial is `name`, and closes its connections. Needs the store.
+#[utoipa::path(put, path = "/v1/revocations/{name}", params(Name), responses((status = OK, description = "Success")))]
+async fn revoke_certificate(State(service): Shared, path: Name) -> ApiResult<()> {
+    policy::revoke_certificate(&service, &path.name).await
 }
 
 /// Ends a drain, so that the host admits replicas again. Needs the store.

@@ -248,6 +248,26 @@ impl Client {
         )
     }
 
+    pub fn remove_host(&self, host: &str) -> ApiResult<()> {
+        self.send(Method::DELETE, &format_path("hosts", host, "")?, None::<()>)
+    }
+
+    pub fn revoke_certificate(&self, serial: &str) -> ApiResult<()> {
+        self.send(Method::PUT, &format_path("revocations", serial, "")?, None::<()>)
+    }
+
+    pub fn get_policy(&self) -> ApiResult<qvol_core::ClusterPolicy> {
+        self.get("/v1/policy")
+    }
+
+    pub fn get_upgrade(&self) -> ApiResult<UpgradeReport> {
+        self.get("/v1/upgrade")
+    }
+
+    pub fn finalize_upgrade(&self) -> ApiResult<()> {
+        self.send(Method::POST, "/v1/upgrade/finalization", None::<()>)
+    }
+
     pub fn declare_copy_exact(&self, host: &str, request: ExactCopyRequest) -> ApiResult<()> {
         self.send(Method::POST, &format_path("hosts", host, "/exact-copy")?, Some(request))
     }

@@ -82,8 +82,11 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
         }
     }));
     let failed_syncs = cluster.broadcast(&survey, syncs.into_iter()).await.failed;
+    // A controller may still count on a host that has just been removed.
+    let removed = survey.catalog.policy.hosts.keys().filter(|it| survey.catalog.is_removed(**it));
+    let stopping = Vec::from_iter(nodes.iter().chain(removed).copied());
     let blockers = Vec::from_iter(
-        affected.iter().filter_map(|it| find_blocker(it, &nodes, &paths, &failed_syncs)),
+        affected.iter().filter_map(|it| find_blocker(it, &stopping, &paths, &failed_syncs)),
     );
     let diverged_volumes: BTreeSet<String> = (nodes.iter())
         .filter_map(|node| survey.answers.get(node))

@@ -79,6 +79,9 @@ pub struct HostReport {
     pub rack: String,
     pub state: HostState,
     pub is_draining: bool,
+    /// The version of its binary. Empty for a release before 0.3.0.
+    #[serde(default)]
+    pub release: String,
     /// One of its replicas is slow.
     #[serde(default)]
     pub is_slow: bool,

@@ -423,6 +423,7 @@ fn describe_host(
             Some(_) => HostState::Up,
         },
         is_draining,
+        release: host.release.clone(),
         is_slow,
         peer_address: host.peer_address.clone(),
         admin_address: host.admin_address.clone(),

@@ -51,6 +51,13 @@ pub enum Operation {
     DrainHost(String),
     /// Makes the host admit replicas again, and aborts the moves in progress.
     CancelDrain(String),
+    /// Forgets a host and bans its certificates, unless another was removed since the caller read
+    /// `removal_count` from [`qvol_core::ClusterPolicy::count_removals`].
+    RemoveHost { name: String, removal_count: u64 },
+    /// Takes the form of [`qvol_core::ClusterPolicy::revoked_serials`].
+    RevokeCertificate(String),
+    /// Raises the cluster's version to this feature level, if every host has it.
+    FinalizeUpgrade(u32),
     /// Returns [`OperationReply::Intents`].
     ListIntents,
 }

@@ -93,6 +93,23 @@ impl ClusterPolicy {
         self.cluster_version.max(BASE_FEATURE_LEVEL)
     }
 
+    /// Fails if a binary of `feature_level` cannot read what the cluster may have written.
+    pub fn check_feature_level(&self, feature_level: u32) -> Result<(), String> {
+        if feature_level < self.cluster_version {
+            return Err(format!(
+                "the cluster's upgrade to feature level {} is finalized, and this qvol has only \
+                 level {feature_level}: install the release that the other hosts run",
+                self.cluster_version
+            ));
+        }
+        Ok(())
+    }
+
+    /// Changes with each removal.
+    pub fn count_removals(&self) -> u64 {
+        self.hosts.values().map(|host| u64::from(host.min_generation)).sum()
+    }
+
     pub fn merge(&mut self, other: &Self) {
         let Self { hosts, revoked_serials, cluster_version } = other;
         hosts.iter().for_each(|(node, host)| self.merge_host(*node, *host));

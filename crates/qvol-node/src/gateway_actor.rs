@@ -170,7 +170,11 @@ impl GatewayActor {
     }
 
     fn update_addresses(&mut self, links: &mut Links) {
-        let hosts = &self.gateway.get_catalog().hosts;
+        let CatalogCopy { hosts, policy, .. } = self.gateway.get_catalog();
+        if !Arc::ptr_eq(policy, &self.linked_catalog.policy) {
+            links.set_policy(policy.clone());
+            self.linked_catalog.policy = policy.clone();
+        }
         if !Arc::ptr_eq(hosts, &self.linked_catalog.hosts) {
             links.set_addresses(hosts.iter().map(|(id, host)| (*id, &host.peer_address[..])));
             self.linked_catalog.hosts = hosts.clone();

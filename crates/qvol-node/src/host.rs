@@ -26,6 +26,11 @@ impl Host {
         if let Some(directory) = &options.cache_directory
             && let Some(catalog) = load_catalog(&directory.join(CATALOG_FILE))
         {
+            catalog
+                .policy
+                .check_feature_level(qvol_core::MAX_FEATURE_LEVEL)
+                .map_err(io::Error::other)?;
+            options.links.credentials.set_policy(catalog.policy.clone());
             options.gateway.catalog = catalog;
         }
         let Options { gateway, links, nbd, cache_directory } = options;

@@ -39,6 +39,8 @@ enum Command {
     Host(commands::host::HostArgs),
     /// List, add, drain and remove the disks of hosts
     Disk(commands::disk::DiskArgs),
+    /// Show the hosts' versions, and finalize an upgrade
+    Upgrade(commands::upgrade::UpgradeArgs),
     /// Run this host's node
     Node(commands::node::NodeArgs),
     /// Run an NBD frontend whose clients outlive the failure of any node
@@ -57,7 +59,7 @@ enum Command {
     Pin(commands::pin::PinArgs),
     /// Allow this host's data files to be moved or deleted; needs root, and a stopped node
     Unpin(commands::pin::UnpinArgs),
-    /// Issue client certificates and rotate the CA
+    /// Issue, list and revoke certificates, and rotate the CA
     #[command(subcommand)]
     Cert(commands::cert::CertCommand),
     /// Check the config file and print the settings in force
@@ -85,6 +87,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Volume(arguments) => arguments.run(&load_config()?),
         Command::Host(arguments) => arguments.run(&load_config()?),
         Command::Disk(arguments) => arguments.run(&load_config()?),
+        Command::Upgrade(arguments) => arguments.run(&load_config()?),
         Command::Node(arguments) => arguments.run(&load_config()?),
         Command::Attach(arguments) => arguments.run(&load_config()?),
         Command::LibvirtHook(arguments) => arguments.run(load_config),

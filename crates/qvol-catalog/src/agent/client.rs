@@ -19,7 +19,7 @@ use super::{
     intent::list_intents,
     intent_driver::start_driving,
     io::Failure,
-    policy::update_policy,
+    policy::{finalize_upgrade, remove_host, update_policy},
     volume::build_not_found_error,
 };
 use crate::{records::*, *};
@@ -91,6 +91,32 @@ pub(super) async fn run_operation(
         }
         Operation::DrainHost(host) => return request.set_draining(host, true).await,
         Operation::CancelDrain(host) => return request.set_draining(host, false).await,
+        Operation::RemoveHost { name, removal_count } => {
+            let catalog = request.retry(async || Ok(io.get_local_catalog().await?)).await?;
+            let host = catalog.hosts.get(&NodeId::from_name(&name)).ok_or_else(|| {
+                IntentError::NotFound(format!("host {name} is unknown: see `qvol host list`"))
+            })?;
+            let writes =
+                [HOST_PREFIX, STATUS_PREFIX].map(|prefix| (format!("{prefix}{name}"), None));
+            let transaction = Transaction { guards: Vec::new(), writes: writes.into() };
+            request
+                .change_policy(transaction, |policy, _, _| remove_host(policy, host, removal_count))
+                .await?
+        }
+        Operation::RevokeCertificate(serial) => {
+            let revoke = |policy: &mut ClusterPolicy, _: &CatalogCopy, _| {
+                policy.revoked_serials.insert(serial.clone());
+                Ok(())
+            };
+            request.change_policy(Transaction::default(), revoke).await?
+        }
+        Operation::FinalizeUpgrade(level) => {
+            request
+                .change_policy(Transaction::default(), |policy, catalog, _| {
+                    finalize_upgrade(policy, catalog, level)
+                })
+                .await?
+        }
         Operation::ListIntents => {
             let intents = request.retry_or_explain(async || describe_intents(context).await).await;
             return intents.map(OperationReply::Intents).map_err(IntentError::Unavailable);
@@ -128,9 +154,13 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
         | Operation::AbandonVolume { name, .. }
         | Operation::CancelCreate(name)
         | Operation::GetRecord(name)
+        | Operation::RemoveHost { name, .. }
         | Operation::DrainHost(name)
         | Operation::CancelDrain(name) => validate_name(name),
-        Operation::ListIntents | Operation::CheckDeletion(_) => Ok(()),
+        Operation::RevokeCertificate(_)
+        | Operation::FinalizeUpgrade(_)
+        | Operation::ListIntents
+        | Operation::CheckDeletion(_) => Ok(()),
     }
 }
 

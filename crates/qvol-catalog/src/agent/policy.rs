@@ -3,7 +3,7 @@
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use qvol_core::{BASE_FEATURE_LEVEL, CatalogCopy, ClusterPolicy, HostCall};
+use qvol_core::{BASE_FEATURE_LEVEL, CatalogCopy, ClusterPolicy, HostCall, HostInfo};
 
 use super::{context::Context, io::Failure};
 use crate::{Guard, IntentError, Transaction, records::*};
@@ -37,6 +37,38 @@ pub(super) async fn update_policy(
     });
     io.run_until(io.get_time() + PUBLICATION_TIMEOUT, publish).await;
     Ok(Ok(()))
+}
+
+/// Two removals that were each checked without the other could together take a majority.
+pub(super) fn remove_host(
+    policy: &mut ClusterPolicy,
+    host: &HostInfo,
+    removal_count: u64,
+) -> Result<(), IntentError> {
+    if policy.count_removals() != removal_count && !policy.is_banned(host.get_id(), host.generation)
+    {
+        return Err(IntentError::Refused(format!(
+            "another host was removed during the check of host {}: retry",
+            host.name
+        )));
+    }
+    policy.ban_host(host.get_id(), host.generation);
+    Ok(())
+}
+
+pub(super) fn finalize_upgrade(
+    policy: &mut ClusterPolicy,
+    catalog: &CatalogCopy,
+    level: u32,
+) -> Result<(), IntentError> {
+    if let Some(host) = catalog.hosts.values().find(|host| host.feature_level < level) {
+        return Err(IntentError::Refused(format!(
+            "host {} has feature level {}, and the upgrade needs {level}: upgrade or remove it",
+            host.name, host.feature_level
+        )));
+    }
+    policy.cluster_version = policy.cluster_version.max(level);
+    Ok(())
 }
 
 async fn write_policy(

@@ -131,8 +131,10 @@ async fn run_reconciler(context: &Rc<Context>) {
 
 /// Whether at least half of a random sample of the other hosts answers.
 async fn reaches_most_hosts(context: &Context) -> Result<bool, Failure> {
-    let hosts = context.io.get_local_catalog().await?.hosts;
-    let others = hosts.keys().copied().filter(|node| *node != context.node);
+    let qvol_core::CatalogCopy { hosts, policy, .. } = context.io.get_local_catalog().await?;
+    // A drained host may be stopped for good, which says nothing about this one.
+    let others =
+        hosts.keys().copied().filter(|node| *node != context.node && !policy.is_draining(*node));
     let sample = context.io.rng.borrow_mut().choose_multiple(others, REACHABILITY_SAMPLE_SIZE);
     let required_count = sample.len().div_ceil(2);
     let ask_host = |node| context.io.call_host(node, HostCall::GetListing(String::new()));

@@ -222,6 +222,10 @@ impl Syncer {
         let own_host =
             own_host.ok_or_else(|| Failure::Cluster("this node is not a host".into()))?;
         let mut state = self.state.borrow_mut();
+        if catalog.is_removed(self.node) {
+            state.leader = None;
+            return Err(Failure::Cluster(format!("host {} was removed", own_host.name)));
+        }
         state.host_name.clone_from(&own_host.name);
         state.host_count = catalog.hosts.len();
         Ok(catalog)

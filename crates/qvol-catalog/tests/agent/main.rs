@@ -10,6 +10,7 @@ mod operations;
 mod random;
 mod repair;
 mod reporting;
+mod retirement;
 mod tombstones;
 mod upgrade;
 

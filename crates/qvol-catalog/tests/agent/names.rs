@@ -304,6 +304,19 @@ fn lost_name_gets_no_second_volume() {
     cluster.create_volume(5, "other", &NEW_HOSTS).unwrap();
 }
 
+#[test]
+fn removal_of_the_silent_hosts_ends_the_wait_of_creates() {
+    let (mut cluster, _) = lose_name();
+    let result = cluster.create_volume(0, "other", &NEW_HOSTS);
+    assert!(matches!(result, Err(IntentError::Pending(_))), "{result:?}");
+    for (removal_count, index) in (0..).zip(OLD_HOSTS) {
+        let operation = Operation::RemoveHost { name: get_host_name(index), removal_count };
+        cluster.run_operation(0, operation).unwrap();
+    }
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().contains_key("other"));
+}
+
 /// Returns a cluster in which every host is down and has lost its cached volumes, after the old volume
 /// has served beside the new one.
 fn lose_caches_of_shared_name() -> (Cluster, [VolumeId; 2]) {

@@ -361,7 +361,7 @@ fn store_of_a_later_format_is_left_alone() {
     let identity = Identity { format_version: FORMAT_VERSION + 1, history: 1 };
     cluster.write_store(vec![(IDENTITY_KEY.into(), serde_json::to_string(&identity).ok())]);
     let error = cluster.create_volume(0, "disk", &[]).unwrap_err();
-    assert!(error.to_string().contains("format version 4"), "{error}");
+    assert!(error.to_string().contains("format version 5"), "{error}");
     assert_eq!(cluster.store.list_values("").count(), 1);
     assert_eq!(cluster.get_health(1).state, StoreState::Unavailable);
 }

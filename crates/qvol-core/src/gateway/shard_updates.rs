@@ -45,6 +45,7 @@ impl Gateway {
         let update = GatewayUpdate {
             shard_incarnation: self.shards.get_incarnation(slot),
             hosts: context.directory.get_catalog().hosts.clone(),
+            policy: context.directory.get_catalog().policy.clone(),
             stopped_volumes: context.incidents.list_stopped_volumes(),
             witnesses,
             is_overloaded: context.is_overloaded,

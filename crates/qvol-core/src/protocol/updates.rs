@@ -116,6 +116,7 @@ pub struct GatewayUpdate {
     pub(crate) shard_incarnation: Option<Incarnation>,
     /// For the names in messages to the operator.
     pub(crate) hosts: Arc<BTreeMap<NodeId, HostInfo>>,
+    pub(crate) policy: Arc<crate::ClusterPolicy>,
     /// The volumes with a violated invariant.
     pub(crate) stopped_volumes: Vec<VolumeId>,
     /// The shard stores these in place of its stamps of the same peers.

@@ -63,10 +63,11 @@ impl AbsenceChecks {
             }
         }
         drop(tombstones);
-        // A removed disk never opens again.
+        // A removed disk never opens again, and a removed host returns only with empty disks.
         let is_removed = |to: &Endpoint, _: &mut Vec<_>| {
             let host = context.hosts.get(&to.node);
-            matches!((host, to.part), (Some(host), Part::Shard(slot)) if host.get_disk_mode(slot) == DiskMode::Removed)
+            context.policy.is_banned(to.node, host.map_or(0, |host| host.generation))
+                || matches!((host, to.part), (Some(host), Part::Shard(slot)) if host.get_disk_mode(slot) == DiskMode::Removed)
         };
         for (from, absent) in Vec::from_iter(questions.extract_if(.., is_removed)) {
             self.handle_absences(disk, replicas, from, &absent);

@@ -317,6 +317,7 @@ impl<S: Storage> Shard<S> {
 
     fn apply_gateway_update(&mut self, update: GatewayUpdate) {
         let context = &mut self.context;
+        context.policy = update.policy;
         (context.hosts, context.is_overloaded) = (update.hosts, update.is_overloaded);
         context.incidents.set_stopped_elsewhere(update.stopped_volumes);
         context.needs_update |= self.publisher.has_next_page();

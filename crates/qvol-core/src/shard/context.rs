@@ -43,6 +43,7 @@ pub(super) struct Context {
     pub latencies: PeerLatencies,
     /// The gateway's latest host table.
     pub hosts: Arc<BTreeMap<NodeId, HostInfo>>,
+    pub policy: Arc<crate::ClusterPolicy>,
     /// The resync throttle takes them in each poll.
     pub latency_samples: Vec<LatencySample>,
     /// The gateway should learn of a change before the next slow tick.
@@ -74,6 +75,7 @@ impl Context {
             counters: Counters::default(),
             incidents: Incidents::default(),
             hosts: Arc::default(),
+            policy: Arc::default(),
             latency_samples: Vec::new(),
             needs_update: true,
             is_overloaded: false,

@@ -19,6 +19,8 @@ use super::{
 /// Expiry stops a host's I/O, so it must not be what forces a rotation.
 const CERTIFICATE_LIFETIME: Duration = Duration::days(10 * 365);
 const CA_LIFETIME: Duration = Duration::days(30 * 365);
+/// Holds a copy of each certificate that the CA has issued, as `SERIAL.pem`.
+const ISSUED_DIRECTORY: &str = "issued";
 /// The limit that X.509 sets on a common name.
 const MAX_NAME_BYTES: usize = 64;
 
@@ -32,6 +34,8 @@ pub struct Authority {
     is_newest: bool,
     expiry: OffsetDateTime,
     certificate_lifetime: Duration,
+    generation: u32,
+    issued_directory: PathBuf,
 }
 
 impl Authority {
@@ -72,6 +76,8 @@ impl Authority {
             is_newest: certificates.first() == Some(&certificate),
             expiry,
             certificate_lifetime: CERTIFICATE_LIFETIME,
+            generation: 0,
+            issued_directory: directory.join(ISSUED_DIRECTORY),
         })
     }
 
@@ -101,6 +107,37 @@ impl Authority {
         self.certificate_lifetime = Duration::seconds(seconds.into());
     }
 
+    /// Applies to the certificates that this value issues from now on.
+    pub fn set_generation(&mut self, generation: u32) {
+        self.generation = generation;
+    }
+
+    /// Makes `other` list what this value issues, as for a successor whose directory is temporary.
+    pub fn share_issued_list(&mut self, other: &Self) {
+        self.issued_directory.clone_from(&other.issued_directory);
+    }
+
+    /// Returns the subject and the serial of each certificate that this CA has issued.
+    pub fn list_issued(&self) -> Result<Vec<(Identity, String)>, CredentialsError> {
+        let path = &self.issued_directory;
+        let build_error =
+            |error| CredentialsError::Io { action: "read", path: path.clone(), error };
+        let entries = match std::fs::read_dir(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            result => result.map_err(build_error)?,
+        };
+        let mut certificates = Vec::new();
+        for entry in entries {
+            let path = entry.map_err(build_error)?.path();
+            if path.extension().is_some_and(|extension| extension == "pem") {
+                let leaf = identity::parse_certificate(&files::read_certificates(&path)?[0])
+                    .map_err(|reason| CredentialsError::invalid_file(&path, reason))?;
+                certificates.push((leaf.identity, leaf.serial));
+            }
+        }
+        Ok(certificates)
+    }
+
     /// Writes a new key, its certificate and the CA bundle to `output_directory`, replacing any
     /// there. `alternative_names` are the DNS names and IP addresses under which NBD clients and
     /// browsers reach a host; `name` is added if it is a DNS name. Peers do not check them.
@@ -117,6 +154,10 @@ impl Authority {
         }
         let mut parameters = build_parameters(self.cluster, name, self.certificate_lifetime);
         parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.as_str());
+        if self.generation > 0 {
+            let kind = DnType::CustomDnType(identity::GENERATION_OID.into());
+            parameters.distinguished_name.push(kind, self.generation.to_string());
+        }
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.use_authority_key_identifier_extension = true;
         // QEMU 7 refuses a certificate whose key usage lacks key encipherment.
@@ -131,6 +172,10 @@ impl Authority {
         }
         let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &self.issuer)?;
+        let leaf = identity::parse_certificate(certificate.der())
+            .map_err(|reason| CredentialsError::invalid_file(output_directory, reason))?;
+        let copy_name = format!("{}.pem", leaf.serial);
+        files::write_file(&self.issued_directory, &copy_name, &certificate.pem(), PUBLIC_MODE)?;
 
         let (certificate_file, key_file) = match role {
             Role::NbdClient => (NBD_CLIENT_CERTIFICATE_FILE, NBD_CLIENT_KEY_FILE),

@@ -12,6 +12,9 @@ use x509_parser::x509::{AttributeTypeAndValue, X509Name};
 
 use super::Permission;
 
+/// The subject's `generationQualifier`, which only a host that has joined again has.
+pub(super) const GENERATION_OID: [u64; 4] = [2, 5, 4, 44];
+
 /// [`Role::has_permission`] says what each may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -53,6 +56,8 @@ pub struct Identity {
     pub cluster: ClusterId,
     pub role: Role,
     pub name: String,
+    /// See [`qvol_core::HostInfo::generation`]. 0 for any other role.
+    pub generation: u32,
 }
 
 impl Identity {
@@ -83,7 +88,11 @@ impl Identity {
 
 impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} {:?} of cluster {}", self.role, self.name, self.cluster)
+        write!(formatter, "{} {:?} of cluster {}", self.role, self.name, self.cluster)?;
+        if self.generation > 0 {
+            write!(formatter, ", generation {}", self.generation)?;
+        }
+        Ok(())
     }
 }
 
@@ -91,6 +100,7 @@ impl fmt::Display for Identity {
 #[derive(Debug)]
 pub(super) struct Leaf {
     pub identity: Identity,
+    pub serial: String,
     /// The name of the CA that signed it.
     pub authority: String,
     pub expiry: SystemTime,
@@ -105,9 +115,17 @@ pub(super) fn parse_certificate(der: &[u8]) -> Result<Leaf, String> {
         .ok_or("the subject's OU is not a qvol role")?;
     let name = get_first_text(subject.iter_common_name()).ok_or("the subject has no CN")?;
     let seconds = certificate.validity().not_after.timestamp().try_into().unwrap_or(0);
-    let identity = Identity { cluster: parse_cluster(der)?, role, name: name.to_owned() };
+    let is_generation = |it: &&AttributeTypeAndValue<'_>| {
+        it.attr_type().iter().is_some_and(|arcs| arcs.eq(GENERATION_OID))
+    };
+    let generation = get_first_text(subject.iter_attributes().filter(is_generation))
+        .map_or(Ok(0), str::parse)
+        .map_err(|_| "the subject's generation is not a number")?;
+    let identity =
+        Identity { cluster: parse_cluster(der)?, role, name: name.to_owned(), generation };
+    let serial = certificate.serial.to_str_radix(16);
     let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
-    Ok(Leaf { identity, authority: get_common_name(certificate.issuer()), expiry })
+    Ok(Leaf { identity, serial, authority: get_common_name(certificate.issuer()), expiry })
 }
 
 /// Returns the name of the CA whose own certificate is `der`.

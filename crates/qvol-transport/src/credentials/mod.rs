@@ -10,6 +10,7 @@ mod files;
 mod identity;
 mod peer;
 mod permission;
+mod revocation;
 mod succession;
 mod tls;
 
@@ -35,6 +36,7 @@ pub use self::{
     identity::{Identity, Role},
     peer::{ConnectedPeer, PeerCertificate},
     permission::Permission,
+    revocation::{find_revocation, parse_serial},
     succession::is_outdated,
 };
 use self::{identity::Leaf, peer::PeerTable};
@@ -149,12 +151,18 @@ pub struct Credentials {
     directory: Arc<Path>,
     snapshot: Arc<RwLock<Arc<Snapshot>>>,
     peers: Arc<PeerTable>,
+    policy: Arc<RwLock<Arc<qvol_core::ClusterPolicy>>>,
 }
 
 impl Credentials {
     pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
         let snapshot = Arc::new(RwLock::new(Arc::new(Snapshot::load(directory, None)?)));
-        Ok(Self { directory: directory.into(), snapshot, peers: Arc::default() })
+        Ok(Self {
+            directory: directory.into(),
+            snapshot,
+            peers: Arc::default(),
+            policy: Arc::default(),
+        })
     }
 
     /// Reads the directory again. After an error the previous credentials stay in use.

@@ -37,7 +37,8 @@ impl PeerTable {
 pub struct PeerCertificate {
     credentials: Credentials,
     table_key: usize,
-    role: Role,
+    identity: Identity,
+    serial: String,
     chain: Vec<CertificateDer<'static>>,
     expiry: SystemTime,
     /// The [`Snapshot::withdrawal_count`] under which `chain` is known to be trusted.
@@ -53,11 +54,10 @@ impl Credentials {
         volume: Option<&str>,
     ) -> Result<PeerCertificate, rustls::Error> {
         let leaf = chain.first().ok_or(rustls::Error::NoCertificatesPresented)?;
-        let Leaf { identity, authority, expiry } =
+        let Leaf { identity, serial, authority, expiry } =
             identity::parse_certificate(leaf).map_err(rustls::Error::General)?;
-        let role = identity.role;
         let peer = ConnectedPeer {
-            identity,
+            identity: identity.clone(),
             authority,
             expiry,
             address,
@@ -67,7 +67,8 @@ impl Credentials {
         Ok(PeerCertificate {
             credentials: self.clone(),
             table_key: self.peers.lock().insert(peer),
-            role,
+            identity,
+            serial,
             chain: chain.to_vec(),
             expiry,
             // The handshake may have preceded the last withdrawal.
@@ -82,19 +83,20 @@ impl Credentials {
 
 impl PeerCertificate {
     pub fn get_role(&self) -> Role {
-        self.role
+        self.identity.role
     }
 
     /// Ignores `names` unless the certificate is a host's.
     pub(crate) fn record_trusted_authorities(&self, names: &[String]) {
-        if self.role == Role::Host {
+        if self.identity.role == Role::Host {
             self.credentials.peers.lock()[self.table_key].trusted_authorities = names.to_vec();
         }
     }
 
-    /// Fails if the certificate's CA is no longer trusted, whether or not the certificate has
+    /// Fails if the certificate is revoked or its CA is no longer trusted, whether or not it has
     /// expired. It verifies a signature only after a reload has removed a CA.
     pub fn check_trust(&mut self) -> Result<(), rustls::Error> {
+        self.credentials.check_revocation(&self.identity, &self.serial)?;
         let snapshot = self.credentials.get_snapshot();
         if self.withdrawal_count != snapshot.withdrawal_count {
             let time = SystemTime::now().min(self.expiry).duration_since(SystemTime::UNIX_EPOCH);

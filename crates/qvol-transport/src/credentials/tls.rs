@@ -24,7 +24,10 @@ use rustls::{
     version::TLS13,
 };
 
-use super::{Credentials, Identity, Permission};
+use super::{
+    Credentials, Permission,
+    identity::{Leaf, parse_certificate},
+};
 
 pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let cipher_suites = vec![
@@ -102,6 +105,10 @@ impl Credentials {
 #[error("{0}")]
 struct Refusal(String);
 
+pub(super) fn build_refusal(reason: String) -> Error {
+    CertificateError::Other(OtherError(Arc::new(Refusal(reason)))).into()
+}
+
 // rustls displays a custom certificate error through `Debug`.
 impl std::fmt::Debug for Refusal {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -119,20 +126,20 @@ struct Policy {
 impl Policy {
     fn check_identity(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
         let cluster = self.credentials.get_snapshot().leaf.identity.cluster;
-        let reason = match Identity::from_certificate(certificate) {
+        let reason = match parse_certificate(certificate) {
             Err(reason) => reason,
-            Ok(peer) if peer.cluster != cluster => {
+            Ok(Leaf { identity: peer, .. }) if peer.cluster != cluster => {
                 format!("the peer is {peer}, but this is cluster {cluster}")
             }
-            Ok(peer) if !peer.role.has_permission(self.permission) => {
+            Ok(Leaf { identity: peer, .. }) if !peer.role.has_permission(self.permission) => {
                 format!(
                     "the peer is {peer}, but its role must be {}",
                     self.permission.format_roles()
                 )
             }
-            Ok(_) => return Ok(()),
+            Ok(leaf) => return self.credentials.check_revocation(&leaf.identity, &leaf.serial),
         };
-        Err(CertificateError::Other(OtherError(Arc::new(Refusal(reason)))).into())
+        Err(build_refusal(reason))
     }
 }
 

@@ -3,6 +3,11 @@
 use super::*;
 
 impl Links {
+    /// Applies to every connection of this process that uses the same credentials.
+    pub fn set_policy(&self, policy: std::sync::Arc<qvol_core::ClusterPolicy>) {
+        self.credentials.set_policy(policy);
+    }
+
     pub(super) fn close_untrusted_connections(&mut self) {
         let untrusted = self.connections.iter_mut().filter_map(|(index, connection)| {
             Some((index, connection.certificate.as_mut()?.check_validity().err()?))

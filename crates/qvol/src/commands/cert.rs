@@ -1,15 +1,19 @@
-//! `qvol cert`: issues client certificates and rotates the CA.
+//! `qvol cert`: issues, lists and revokes certificates, and rotates the CA.
 
 use std::path::PathBuf;
 
 use clap::{Subcommand, ValueEnum};
-use qvol_transport::credentials::Role;
+use qvol_transport::credentials::{Role, find_revocation, parse_serial};
 
 use super::{
+    admin::{Output, format_table},
     print_text,
     rotation::{RotationArgs, open_client_authority},
 };
-use crate::config::Config;
+use crate::{
+    config::Config,
+    credentials::{connect_client, open_authority},
+};
 
 #[derive(Subcommand)]
 pub enum CertCommand {
@@ -21,6 +25,16 @@ pub enum CertCommand {
         /// Where to write the key, the certificate and the CA certificate
         #[arg(long, value_name = "DIR")]
         output_directory: PathBuf,
+    },
+    /// List the certificates that this machine's CA has issued since release 0.3.0
+    List(Output),
+    /// Revoke one certificate for good, and close its connections
+    Revoke {
+        /// From `qvol cert list` or `openssl x509 -noout -serial`
+        #[arg(value_parser = parse_serial)]
+        serial: String,
+        #[command(flatten)]
+        output: Output,
     },
     /// Replace the CA in three steps, each of which says what to do next
     RotateCa(RotationArgs),
@@ -48,13 +62,50 @@ impl CertCommand {
                     ClientRole::Frontend => Role::Frontend,
                     ClientRole::NbdClient => Role::NbdClient,
                 };
-                open_client_authority(config)?.issue(role, &name, &[], &output_directory)?;
+                let mut authority = open_client_authority(config)?;
+                authority.share_issued_list(&open_authority(config)?);
+                authority.issue(role, &name, &[], &output_directory)?;
                 print_text(format!(
                     "Wrote the {role} certificate to {}.",
                     output_directory.display()
                 ))
             }
+            Self::List(output) => list_certificates(config, output),
+            Self::Revoke { serial, output } => {
+                connect_client(config)?.revoke_certificate(&serial)?;
+                output.print_report(&serde_json::json!({ "serial": serial }), |_| {
+                    format!("the certificate {serial} is revoked")
+                })
+            }
             Self::RotateCa(arguments) => arguments.run(config),
         }
     }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+struct IssuedCertificate {
+    role: &'static str,
+    name: String,
+    serial: String,
+    is_revoked: bool,
+}
+
+fn list_certificates(config: &Config, output: Output) -> anyhow::Result<()> {
+    let issued = open_authority(config)?.list_issued()?;
+    let policy = connect_client(config)?.get_policy()?;
+    let mut certificates =
+        Vec::from_iter(issued.into_iter().map(|(identity, serial)| IssuedCertificate {
+            is_revoked: find_revocation(&policy, &identity, &serial).is_some(),
+            role: identity.role.as_str(),
+            name: identity.name,
+            serial,
+        }));
+    certificates.sort();
+    output.print_report(&certificates, |certificates| {
+        let rows = certificates.iter().map(|it| {
+            [it.role, &it.name, &it.serial, if it.is_revoked { "revoked" } else { "valid" }]
+                .map(String::from)
+        });
+        format_table(["ROLE", "NAME", "SERIAL", "STATE"], rows)
+    })
 }

@@ -36,6 +36,10 @@ enum HostCommand {
         #[arg(long, conflicts_with = "cancel")]
         no_wait: bool,
     },
+    /// Forget a host that is ok to stop, and revoke its certificates
+    ///
+    /// This cannot be undone. The name can join again, with empty disks.
+    Remove { name: String },
     /// Let the replicas of a copied data directory vote again
     ///
     /// Only for a copy that began after the node had stopped, and after which the original was never
@@ -111,6 +115,17 @@ impl HostArgs {
                     },
                 };
                 output.print_report(&host, |_| format!("{name} {effect}"))
+            }
+            HostCommand::Remove { name } => {
+                client.remove_host(&name)?;
+                if config.seeds.contains(&config.get_node(&name).get_peer_address(&name)) {
+                    output.print_notice(format_args!(
+                        "{name} is in `seeds`. Replace it there with another host, in the config of every machine."
+                    ));
+                }
+                output.print_report(&serde_json::json!({ "name": name }), |_| {
+                    format!("{name} is removed, and its certificates are revoked")
+                })
             }
             HostCommand::DeclareExact { name, slot } => {
                 let host = find_host(&client.list_hosts()?, &name)?;
@@ -225,6 +240,7 @@ fn format_hosts(hosts: &[HostReport]) -> String {
             format_optional(host.capacity_bytes, format_size),
             format_optional(host.uptime_seconds, format_age),
             host.peer_address.clone(),
+            if host.release.is_empty() { "-".into() } else { host.release.clone() },
         ]
     });
     let header = [
@@ -237,6 +253,7 @@ fn format_hosts(hosts: &[HostReport]) -> String {
         "CAPACITY",
         "UPTIME",
         "ADDRESS",
+        "RELEASE",
     ];
     format_table(header, rows)
 }

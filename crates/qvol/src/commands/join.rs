@@ -17,7 +17,7 @@ use toml_edit::{DocumentMut, Item, Table, value};
 use super::{format::FormatArgs, print_text};
 use crate::{
     config::{self, Config},
-    credentials::{open_authority, read_identity},
+    credentials::{connect_client, open_authority, read_identity},
     files::{self, PRIVATE_MODE, PUBLIC_MODE},
     runtime::disk,
     store_files,
@@ -25,6 +25,8 @@ use crate::{
 
 const FORMAT_VERSION: u32 = 1;
 const MAX_INVITATION_BYTES: u64 = 16 << 20;
+/// A new cluster has no node that could answer.
+const GENERATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 const CREDENTIAL_FILES: [&str; 3] = [CA_CERTIFICATE_FILE, KEY_FILE, CERTIFICATE_FILE];
 
 /// Contains private keys.
@@ -58,7 +60,8 @@ impl InviteArgs {
              `qvol invite HOST | ssh HOST sudo qvol join`"
         );
         qvol_core::validate_name(&self.name).map_err(anyhow::Error::msg)?;
-        let authority = open_authority(config)?;
+        let mut authority = open_authority(config)?;
+        authority.set_generation(query_generation(config, &self.name).unwrap_or(0));
         let text = self.record_host(&config.path)?;
         let config = Config::parse(&text, &config.path)?;
         let directory = tempfile::tempdir()?;
@@ -106,6 +109,16 @@ impl InviteArgs {
     }
 }
 
+/// Returns how often the host `name` has been removed, if a node answers. With a lower number, the
+/// hosts refuse the certificate, and so does the `join` of a host that has the right one.
+fn query_generation(config: &Config, name: &str) -> Option<u32> {
+    let client = connect_client(config).ok()?;
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || _ = sender.send(client.get_policy()));
+    let policy = receiver.recv_timeout(GENERATION_TIMEOUT).ok()?.ok()?;
+    Some(policy.get_host(qvol_core::NodeId::from_name(name)).min_generation)
+}
+
 #[derive(clap::Args)]
 pub struct JoinArgs {
     /// Where to install qvol.toml and the credentials [default: that of --config, or /etc/qvol]
@@ -145,6 +158,15 @@ impl JoinArgs {
             );
         } else {
             let host = config.get_node(&identity.name);
+            // The cluster has forgotten the deletions that a removed host's replicas missed.
+            for directory in host.list_data_directories() {
+                ensure!(
+                    identity.generation == 0 || !directory.join("cluster-id").exists(),
+                    "host {} was removed, and can join again only with empty disks; empty {}",
+                    identity.name,
+                    directory.display()
+                );
+            }
             let paths = host.list_data_directories();
             paths.iter().try_for_each(|path| self.format.check_first_mount(path))?;
             for path in &paths {

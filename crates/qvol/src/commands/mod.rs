@@ -16,6 +16,7 @@ pub mod pin;
 mod rotation;
 pub mod status;
 pub mod top;
+pub mod upgrade;
 pub mod volume;
 
 use std::io::{self, Write};

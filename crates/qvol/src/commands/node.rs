@@ -63,7 +63,7 @@ impl NodeArgs {
         let nbd_listeners = NbdListeners::open(&host.nbd_socket)?;
         let nbd_address = host.nbd_listen.filter(|_| nbd_listeners.tcp.is_none());
         let disks = DiskSet::load(host, &identity, self.format_if_empty);
-        let role = qvol_core::Role::Host(describe_host(&identity.name, host, &disks));
+        let role = qvol_core::Role::Host(describe_host(&identity, host, &disks));
         let cache_directory = prepare_cache_directory(host, &identity);
         let machine = load_machine_id(cache_directory.as_deref(), &host.nbd_socket);
         let options = Options {
@@ -175,7 +175,8 @@ async fn report_readiness(shard_start: oneshot::Receiver<()>, identity: Identity
     runtime::notify_ready();
 }
 
-fn describe_host(name: &str, host: &NodeConfig, disks: &DiskSet) -> HostInfo {
+fn describe_host(identity: &Identity, host: &NodeConfig, disks: &DiskSet) -> HostInfo {
+    let name = &identity.name;
     HostInfo {
         name: name.to_owned(),
         rack: host.rack.clone(),
@@ -184,7 +185,7 @@ fn describe_host(name: &str, host: &NodeConfig, disks: &DiskSet) -> HostInfo {
         nbd_socket: host.nbd_socket.to_str().map(String::from),
         nbd_address: host.get_nbd_address(name),
         disks: disks.list_modes(),
-        generation: 0,
+        generation: identity.generation,
         release: env!("CARGO_PKG_VERSION").to_owned(),
         feature_level: qvol_core::MAX_FEATURE_LEVEL,
         version: 0,

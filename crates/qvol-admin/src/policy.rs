@@ -1,0 +1,101 @@
+//! The requests that read or change the cluster's policy: removals, revocations and upgrades.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use axum::{Json, extract::State};
+use qvol_catalog::Operation;
+use qvol_core::{CatalogCopy, ClusterPolicy};
+use qvol_transport::credentials::parse_serial;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{ApiError, ApiResult, HostSelection, maintenance::check_stop, service::Service};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostVersion {
+    /// Empty for a release before 0.3.0.
+    pub release: String,
+    pub feature_level: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UpgradeReport {
+    /// The highest feature level that nodes may use. A binary below it refuses to start.
+    pub cluster_version: u32,
+    /// The highest feature level of any host.
+    pub target_version: u32,
+    /// An upgrade has begun and is not finalized, so any host can return to the earlier release.
+    pub can_roll_back: bool,
+    /// By host name, as each host last announced it.
+    pub hosts: BTreeMap<String, HostVersion>,
+}
+
+impl From<&CatalogCopy> for UpgradeReport {
+    fn from(catalog: &CatalogCopy) -> Self {
+        let cluster_version = catalog.policy.get_cluster_version();
+        let target_version =
+            catalog.hosts.values().map(|it| it.feature_level).fold(cluster_version, u32::max);
+        let hosts = catalog.hosts.values().map(|host| {
+            (
+                host.name.clone(),
+                HostVersion { release: host.release.clone(), feature_level: host.feature_level },
+            )
+        });
+        Self {
+            cluster_version,
+            target_version,
+            can_roll_back: target_version > cluster_version,
+            hosts: hosts.collect(),
+        }
+    }
+}
+
+/// This node's copy of the cluster's policy.
+#[utoipa::path(get, path = "/v1/policy", responses((status = OK, description = "Success", body = Object)))]
+pub async fn get_policy(
+    State(service): State<Arc<Service>>,
+) -> ApiResult<Json<Arc<ClusterPolicy>>> {
+    Ok(Json(service.cluster.get_catalog().await?.policy))
+}
+
+/// The hosts' versions and the cluster's.
+#[utoipa::path(get, path = "/v1/upgrade", responses((status = OK, description = "Success", body = UpgradeReport)))]
+pub async fn get_upgrade(State(service): State<Arc<Service>>) -> ApiResult<Json<UpgradeReport>> {
+    Ok(Json((&service.cluster.get_catalog().await?).into()))
+}
+
+/// Raises the cluster's version to that of its hosts, which ends rollbacks. Needs the store.
+#[utoipa::path(post, path = "/v1/upgrade/finalization", responses((status = OK, description = "Success")))]
+pub async fn finalize_upgrade(State(service): State<Arc<Service>>) -> ApiResult<()> {
+    let report = UpgradeReport::from(&service.cluster.get_catalog().await?);
+    service.execute_intent(Operation::FinalizeUpgrade(report.target_version)).await
+}
+
+pub async fn revoke_certificate(service: &Service, serial: &str) -> ApiResult<()> {
+    let serial = parse_serial(serial).map_err(ApiError::invalid)?;
+    service.execute_intent(Operation::RevokeCertificate(serial)).await
+}
+
+pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
+    let catalog = service.cluster.get_catalog().await?;
+    let node = qvol_core::NodeId::from_name(&name);
+    if catalog.is_removed(node) {
+        return Ok(());
+    }
+    let verdict =
+        check_stop(service, &HostSelection { nodes: vec![name.clone()], rack: None }).await?;
+    if let Some(blocker) = verdict.blockers.first() {
+        return Err(ApiError::refused(format!(
+            "volume {} needs host {name} ({}); see `qvol host ok-to-stop {name}`, and drain the host",
+            blocker.volume, blocker.cause
+        )));
+    }
+    if let Some(volume) = verdict.diverged_volumes.first().or(verdict.attached_volumes.first()) {
+        return Err(ApiError::refused(format!(
+            "host {name} has a client or a diverged replica of volume {volume}; see `qvol host \
+             ok-to-stop {name}`, and stop its node once you need neither"
+        )));
+    }
+    let removal_count = catalog.policy.count_removals();
+    service.execute_intent(Operation::RemoveHost { name, removal_count }).await
+}

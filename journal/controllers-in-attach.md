@@ -43,7 +43,7 @@ Before the recent silences counted, 10% loss caused 2 and 4 takeovers, and 4 and
 
 **One freeze in twelve cost 1,124 ms** in the first benchmark, half a second after a short pause. The likely cause: the loser of an earlier failover keeps asking for pre-votes against the old
 controller for a second, and absorbed the new request. `an_outdated_candidacy_does_not_delay_a_failover` gave 1,037 ms that way. A request against the current controller now replaces such a candidacy.
-Impaired nodes, which include one that has just resumed, are now asked last instead of never.
+Impaired nodes, which include one that has just resumed, are now asked last instead of never. The next 20 freezes cost at most 205 ms.
 
 ## Repeated pauses
 

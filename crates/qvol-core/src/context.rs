@@ -33,6 +33,8 @@ pub(crate) enum Timer {
 pub(crate) struct Context {
     pub id: NodeId,
     pub incarnation: Incarnation,
+    /// That of the sessions. A planned restart keeps it.
+    pub frontend_incarnation: Incarnation,
     pub machine: MachineId,
     pub settings: Settings,
     /// See [`crate::clock::Clock`].
@@ -58,6 +60,8 @@ pub(crate) struct Context {
     /// The process started with replicas on its disks.
     pub is_restarted: bool,
     pub is_stopping: bool,
+    /// The stop is a planned restart, which the sessions outlast.
+    pub is_restarting: bool,
     /// See [`crate::Gateway::is_overloaded`].
     pub is_overloaded: bool,
     pub events: VecDeque<Event>,
@@ -71,9 +75,11 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(id: NodeId, settings: Settings, seed: u64, directory: Directory) -> Self {
         let mut rng = fastrand::Rng::with_seed(seed);
+        let incarnation = Incarnation(rng.u64(..));
         Self {
             id,
-            incarnation: Incarnation(rng.u64(..)),
+            incarnation,
+            frontend_incarnation: incarnation,
             machine: MachineId::default(),
             latencies: PeerLatencies::new(settings.failure_timeout),
             deadlines: DeadlineQueue::default(),
@@ -98,6 +104,7 @@ impl Context {
             commit_times: Vec::new(),
             is_restarted: false,
             is_stopping: false,
+            is_restarting: false,
             is_overloaded: false,
             events: VecDeque::new(),
             loopback: VecDeque::new(),

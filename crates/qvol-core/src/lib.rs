@@ -55,7 +55,7 @@ pub use discovery::names::{NameKind, validate_chosen_name};
 pub use discovery::search::{Broadcast, BroadcastBatch, SearchResult, SearchTarget};
 pub use disks::*;
 pub use gateway::DiskRequest;
-pub use gateway::{Event, Gateway, GatewayOptions, Role};
+pub use gateway::{Event, Gateway, GatewayOptions, RestartToken, Role, frontend::SavedFrontend};
 pub use ids::{
     ClusterId, CohortId, CommandId, ConfigVersion, DiskId, Epoch, Incarnation, LogIndex,
     MAX_COUNTER, MachineId, NodeId, ReplicaId, SessionId, VolumeId,

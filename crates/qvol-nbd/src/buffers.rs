@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
+use serde::{Deserialize, Serialize};
 
 /// Takes 31 writes of 4 KiB in one system call. Pages that no read has reached cost no memory.
 pub const INPUT_CAPACITY: usize = 128 << 10;
@@ -165,6 +166,34 @@ impl Output {
             length -= zeroes.len() as u64;
             self.push_data(zeroes);
         }
+    }
+}
+
+/// An [`Input`] and an [`Output`] across a planned restart.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SavedBuffers {
+    unread: Bytes,
+    skip_bytes: u64,
+    payload: Bytes,
+    unsent: Vec<Bytes>,
+}
+
+impl SavedBuffers {
+    pub fn new(input: Input, output: Output) -> Self {
+        Self {
+            unread: Bytes::copy_from_slice(input.get_unread()),
+            skip_bytes: input.skip_bytes,
+            payload: input.payload.into(),
+            unsent: output.chunks.into_iter().chain([output.tail.freeze()]).collect(),
+        }
+    }
+
+    /// Decode before receiving, which gives an incomplete payload its capacity.
+    pub fn restore(self) -> (Input, Output) {
+        let (buffer, payload) = (self.unread.to_vec(), self.payload.to_vec());
+        let mut output = Output::default();
+        self.unsent.into_iter().for_each(|data| output.push_data(data));
+        (Input { buffer, payload, skip_bytes: self.skip_bytes, ..Input::default() }, output)
     }
 }
 

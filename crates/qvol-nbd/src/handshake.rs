@@ -1,6 +1,7 @@
 //! The fixed newstyle handshake.
 
 use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
 
 use crate::{Input, MAX_PAYLOAD_BYTES, Output, ProtocolError, Session, wire::*};
 
@@ -8,7 +9,7 @@ use crate::{Input, MAX_PAYLOAD_BYTES, Output, ProtocolError, Session, wire::*};
 const MAX_OPTION_BYTES: usize = 4 * MAX_STRING_BYTES;
 const PREFERRED_BLOCK_BYTES: u32 = 4096;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TlsPolicy {
     Unavailable,
     Optional,
@@ -16,7 +17,7 @@ pub enum TlsPolicy {
     Required,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Export {
     pub size_bytes: u64,
     pub is_read_only: bool,
@@ -48,7 +49,8 @@ pub enum HandshakeEvent {
     Abort,
 }
 
-#[derive(Debug)]
+/// A planned restart passes it to the next or the previous release, so a new field needs a default.
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Handshake {
     tls_policy: TlsPolicy,
     is_encrypted: bool,
@@ -117,6 +119,10 @@ impl Handshake {
                 self.put_error(reply, message, output).map(|()| HandshakeEvent::Answered)
             }
         }
+    }
+
+    pub fn requires_tls(&self) -> bool {
+        self.tls_policy == TlsPolicy::Required
     }
 
     pub fn answer_list<'a>(&self, names: impl IntoIterator<Item = &'a str>, output: &mut Output) {

@@ -10,7 +10,7 @@ mod reply;
 mod request;
 pub mod wire;
 
-pub use buffers::{INPUT_CAPACITY, Input, Output, get_zeroes};
+pub use buffers::{INPUT_CAPACITY, Input, Output, SavedBuffers, get_zeroes};
 pub use handshake::{Export, Handshake, HandshakeEvent, Refusal, TlsPolicy};
 pub use reply::{Errno, Extent, ReadSegment};
 pub use request::{Command, Decoded, Request, RequestHeader, Session};

@@ -1,6 +1,7 @@
 //! Decoding and validation of the requests of the transmission phase.
 
 use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Errno, Export, Input, MAX_PAYLOAD_BYTES, ProtocolError, get_zeroes, reply::MAX_EXTENT_COUNT,
@@ -8,7 +9,7 @@ use crate::{
 };
 
 /// A request as the client sent it, which the functions that reply take back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestHeader {
     pub flags: u16,
     pub command_type: u16,
@@ -76,8 +77,9 @@ pub enum Decoded {
     Disconnect,
 }
 
-/// The transmission phase of one connection.
-#[derive(Debug)]
+/// The transmission phase of one connection. A planned restart passes it to the next or the previous
+/// release, so a new field needs a default.
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Session {
     export: Export,
     pub(crate) has_structured_replies: bool,
@@ -124,6 +126,11 @@ impl Session {
         }
         input.skip_bytes = header.get_payload_bytes();
         Ok(Decoded::Request(Request { header, command, data_bytes }))
+    }
+
+    /// Returns the length of the admitted write whose payload is incomplete.
+    pub fn get_partial_write_bytes(&self) -> Option<usize> {
+        self.partial_write.map(|header| header.length as usize)
     }
 
     /// Whether the undecoded part of `input` is complete requests followed by NBD_CMD_DISC.

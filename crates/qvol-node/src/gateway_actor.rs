@@ -19,6 +19,7 @@ use crate::{
     event_loop::{Actor, Iteration, METRICS_INTERVAL, WAKER_TOKEN},
     fallback::FallbackFrontend,
     handle::{Callback, MAX_CALL_COUNT, build_overload_error},
+    restart::{Progress, Restart, RestartError, SuspendedHost},
 };
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,6 +49,9 @@ pub(crate) struct GatewayActor {
     next_metrics_time: Duration,
     next_housekeeping_time: Duration,
     shutdown_deadline: Option<Duration>,
+    restart: Option<Restart>,
+    /// Set when a restart has ended the loop.
+    pub suspended: Option<Box<SuspendedHost>>,
 }
 
 /// Fails the calls of other threads once the gateway is gone, however it ended.
@@ -84,7 +88,37 @@ impl GatewayActor {
             next_metrics_time: Duration::ZERO,
             next_housekeeping_time: HOUSEKEEPING_INTERVAL,
             shutdown_deadline: None,
+            restart: None,
+            suspended: None,
         })
+    }
+
+    /// Continues the sessions and connections of the previous process. Call this before the loop runs.
+    pub fn restore(&mut self, SuspendedHost { saved, sockets }: SuspendedHost) -> io::Result<()> {
+        self.gateway.restore_frontend(saved.frontend);
+        self.clients.restore(saved.clients, sockets, &mut self.gateway)
+    }
+
+    /// Returns the time by which a restart needs the next iteration.
+    fn advance_restart(&mut self) -> ControlFlow<(), Duration> {
+        let Some(restart) = &mut self.restart else { return ControlFlow::Continue(Duration::MAX) };
+        match restart.advance(&mut self.gateway, &mut self.clients, self.uptime) {
+            Progress::CheckAt(time) => ControlFlow::Continue(time),
+            Progress::Failed(error) => {
+                self.cancel_restart(error);
+                ControlFlow::Continue(Duration::ZERO)
+            }
+            Progress::Suspended(host) => {
+                self.suspended = Some(host);
+                ControlFlow::Break(())
+            }
+        }
+    }
+
+    fn cancel_restart(&mut self, error: RestartError) {
+        if let Some(restart) = self.restart.take() {
+            restart.cancel(error, &mut self.gateway, &mut self.clients);
+        }
     }
 
     pub fn get_handle(&self) -> &Handle {
@@ -121,7 +155,15 @@ impl GatewayActor {
             let token = self.callbacks.insert(queued.callback);
             self.gateway.start_call(token as u64, queued.call, queued.timeout);
         }
-        if requests.is_shutdown_requested && self.shutdown_deadline.is_none() {
+        if let Some(request) = requests.restart_step
+            && self.shutdown_deadline.is_none()
+            && (self.fallback.is_some() || self.restart.is_some())
+        {
+            let restart = self.restart.get_or_insert_with(|| Restart::start(&mut self.gateway));
+            restart.start_step(request, self.uptime);
+        }
+        if self.handle.0.is_shutdown_requested() && self.shutdown_deadline.is_none() {
+            self.cancel_restart(RestartError::Stopping);
             self.shutdown_deadline = Some(self.uptime + SHUTDOWN_TIMEOUT);
             self.clients.stop_accepting();
             self.gateway.start_shutdown();
@@ -266,7 +308,8 @@ impl Actor for GatewayActor {
         if self.shutdown_deadline.is_some_and(|at| self.gateway.is_stopped() || uptime >= at) {
             return ControlFlow::Break(());
         }
-        let deadline = self.gateway.get_deadline().min(self.next_housekeeping_time);
+        let deadline = self.advance_restart()?.min(self.next_housekeeping_time);
+        let deadline = deadline.min(self.gateway.get_deadline());
         ControlFlow::Continue(deadline.min(uptime.saturating_add(client_timeout)))
     }
 

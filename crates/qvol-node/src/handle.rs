@@ -16,6 +16,8 @@ use qvol_core::{
     Call, CallError, CallResult, CertificateExpiry, ClosedListener, LoopMetrics, NodeClient, NodeId,
 };
 
+use crate::restart::StepRequest;
+
 /// Bounds the queued calls, and separately those in progress. A status query calls every host.
 pub(crate) const MAX_CALL_COUNT: usize = 16_384;
 
@@ -47,7 +49,7 @@ pub(crate) struct QueuedCall {
 #[derive(Default)]
 pub(crate) struct Requests {
     pub calls: VecDeque<QueuedCall>,
-    pub is_shutdown_requested: bool,
+    pub restart_step: Option<StepRequest>,
     pub nbd_listener: Option<TcpListener>,
     pub certificate_expiries: Option<Vec<CertificateExpiry>>,
     /// All of them, by setting.
@@ -67,6 +69,7 @@ struct Shared {
     mailbox: Mutex<Mailbox>,
     iteration_count: AtomicU64,
     is_duplicate: AtomicBool,
+    is_shutdown_requested: AtomicBool,
 }
 
 /// Reaches the gateway of a [`crate::Host`] from any thread. No method waits for the loop.
@@ -82,6 +85,7 @@ impl Handle {
             mailbox: Mutex::default(),
             iteration_count,
             is_duplicate: AtomicBool::new(false),
+            is_shutdown_requested: AtomicBool::new(false),
         }))
     }
 
@@ -97,7 +101,19 @@ impl Handle {
 
     /// Makes the loop hand over its controllers and return, within a few seconds.
     pub fn request_shutdown(&self) {
-        self.lock_mailbox().requests.is_shutdown_requested = true;
+        self.0.is_shutdown_requested.store(true, Ordering::SeqCst);
+        self.wake_loop();
+    }
+
+    pub fn is_shutdown_requested(&self) -> bool {
+        self.0.is_shutdown_requested.load(Ordering::SeqCst)
+    }
+
+    /// Drops `request` if the gateway is gone.
+    pub(crate) fn request_restart_step(&self, request: StepRequest) {
+        let mut mailbox = self.lock_mailbox();
+        mailbox.requests.restart_step = (!mailbox.is_closed).then_some(request);
+        drop(mailbox);
         self.wake_loop();
     }
 

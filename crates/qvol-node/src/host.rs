@@ -5,7 +5,7 @@ use std::io;
 use qvol_transport::Links;
 
 use crate::{
-    Handle, Options, Shards,
+    Handle, Options, Shards, SuspendedHost,
     catalog_cache::{ADDRESS_FILE, CATALOG_FILE, load_catalog},
     clients::{CONNECTION_FILE, Clients},
     event_loop::EventLoop,
@@ -22,7 +22,12 @@ pub struct Host {
 
 impl Host {
     /// Reads no data directory. Start the shards that the host begins with before [`Host::run`].
-    pub fn new(mut options: Options) -> io::Result<Self> {
+    pub fn new(options: Options) -> io::Result<Self> {
+        Self::resume(options, None)
+    }
+
+    /// As [`Host::new`], and adopts the clients of `predecessor` before any link opens.
+    pub fn resume(mut options: Options, predecessor: Option<SuspendedHost>) -> io::Result<Self> {
         if let Some(directory) = &options.cache_directory
             && let Some(catalog) = load_catalog(&directory.join(CATALOG_FILE))
         {
@@ -32,6 +37,9 @@ impl Host {
                 .map_err(io::Error::other)?;
             options.links.credentials.set_policy(catalog.policy.clone());
             options.gateway.catalog = catalog;
+        }
+        if let Some(predecessor) = &predecessor {
+            options.gateway.catalog.hosts = predecessor.saved.hosts.clone();
         }
         let Options { gateway, links, nbd, cache_directory } = options;
         let fallback = FallbackFrontend::prepare(&gateway, &links, &nbd)?;
@@ -53,8 +61,9 @@ impl Host {
         let shards = Shards::new(router, gateway.settings.clone(), handle.clone());
         let connection_path = cache_directory.as_ref().map(|it| it.join(CONNECTION_FILE));
         let clients = Clients::new(nbd, credentials, connection_path, event_loop.get_registry())?;
-        let gateway =
+        let mut gateway =
             GatewayActor::new(gateway, clients, handle, shards.clone(), cache_directory, fallback)?;
+        predecessor.map(|it| gateway.restore(it)).transpose()?;
         Ok(Self { event_loop, gateway, shards })
     }
 
@@ -68,10 +77,21 @@ impl Host {
 
     /// Runs the gateway on the calling thread until [`Handle::request_shutdown`] has taken effect.
     /// Every socket is closed before it waits for the disks.
-    pub fn run(mut self) -> io::Result<()> {
+    pub fn run(self) -> io::Result<()> {
+        self.run_until_suspended().map(drop)
+    }
+
+    /// As [`Host::run`], but also ends for [`crate::suspend_host`]. The caller must then replace the
+    /// program or exit.
+    pub fn run_until_suspended(mut self) -> io::Result<Option<SuspendedHost>> {
         let result = self.event_loop.run(&mut self.gateway);
+        if let Some(suspended) = self.gateway.suspended.take() {
+            // The NBD listeners stay open, and no guest waits for memory to be freed.
+            std::mem::forget(self.gateway);
+            return Ok(Some(*suspended));
+        }
         self.gateway.finish();
         self.shards.stop_all();
-        result
+        result.map(|()| None)
     }
 }

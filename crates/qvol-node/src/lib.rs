@@ -18,6 +18,7 @@ mod marker_files;
 mod marker_format;
 mod marker_writer;
 mod options;
+mod restart;
 mod shard_actor;
 mod shards;
 
@@ -26,4 +27,5 @@ pub use disk_watch::{FileCheck, FileState};
 pub use handle::{CatalogHandle, Handle};
 pub use host::Host;
 pub use options::{MarkerOptions, NbdOptions, Options};
+pub use restart::{RestartError, SavedHost, SuspendedHost, suspend_host};
 pub use shards::{DiskOpenError, DiskOpener, ShardError, Shards};

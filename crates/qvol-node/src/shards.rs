@@ -9,7 +9,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     thread::{self, JoinHandle},
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use mio::{Interest, Token, Waker, unix::SourceFd};
@@ -80,8 +80,12 @@ struct DiskExchange {
 struct ShardThread {
     monitor: Arc<ShardMonitor>,
     waker: Waker,
-    thread: JoinHandle<()>,
+    /// `None` while the shard is suspended.
+    thread: Option<JoinHandle<Resume>>,
 }
+
+/// Starts a stopped shard again.
+pub(crate) type Resume = Box<dyn FnOnce(&Shards) + Send>;
 
 impl Shards {
     pub(crate) fn new(router: Arc<Router>, settings: Settings, gateway: Handle) -> Self {
@@ -99,12 +103,12 @@ impl Shards {
     pub fn start_shard(
         &self,
         slot: Slot,
-        opener: impl DiskOpener,
+        mut opener: impl DiskOpener,
         marker: Option<MarkerOptions>,
         on_start: impl FnOnce(Result<(), ShardError>) + Send + 'static,
     ) -> io::Result<()> {
         let mut threads = self.lock_threads();
-        if threads.contains_key(&slot) {
+        if threads.get(&slot).is_some_and(|shard| shard.thread.is_some()) {
             return Err(io::Error::other(format!("slot {slot} already has a shard")));
         }
         let (router, settings) = (self.0.router.clone(), self.0.settings.clone());
@@ -116,18 +120,23 @@ impl Shards {
             slot,
             router,
             settings,
-            marker,
+            marker: marker.clone(),
             evidence_failure_count: 0,
             monitor: monitor.clone(),
         };
-        let run_shard = move || launch.run(event_loop, opener, on_start);
         let thread = thread::Builder::new().name(format!("shard-{slot}")).spawn(move || {
+            let run_shard = || launch.run(event_loop, &mut opener, on_start);
             // A panic is a bug and not a disk's fault, so a restart serves better than a silent shard.
             if catch_unwind(AssertUnwindSafe(run_shard)).is_err() {
                 std::process::exit(101);
             }
+            Box::new(move |shards: &Shards| {
+                if let Err(error) = shards.start_shard(slot, opener, marker, log_failed_resume) {
+                    log_failed_resume(Err(error.into()));
+                }
+            }) as Resume
         })?;
-        threads.insert(slot, ShardThread { monitor, waker, thread });
+        threads.insert(slot, ShardThread { monitor, waker, thread: Some(thread) });
         self.0.gateway.wake_loop();
         Ok(())
     }
@@ -136,7 +145,7 @@ impl Shards {
     pub fn stop_shard(&self, slot: Slot) {
         let Some(shard) = self.lock_threads().remove(&slot) else { return };
         shard.request_stop();
-        _ = shard.thread.join();
+        _ = shard.thread.map(JoinHandle::join);
         self.0.gateway.wake_loop();
     }
 
@@ -193,6 +202,26 @@ impl Shards {
         self.list_slots().into_iter().for_each(|slot| self.stop_shard(slot));
     }
 
+    /// Stops every shard and keeps its slot, so that no host takes its replicas for absent. Returns
+    /// `None` unless all have stopped, and `is_quiet` holds, within `timeout`.
+    pub(crate) fn suspend_all(&self, timeout: Duration, is_quiet: impl Fn() -> bool) -> Option<Vec<Resume>> {
+        let deadline = Instant::now() + timeout;
+        let has_stopped = |shard: &ShardThread| {
+            shard.request_stop();
+            shard.thread.as_ref().is_none_or(JoinHandle::is_finished)
+        };
+        while Instant::now() < deadline {
+            let is_quiet = is_quiet();
+            let mut threads = self.lock_threads();
+            if threads.values().filter(|shard| !has_stopped(shard)).count() == 0 && is_quiet {
+                return Some(threads.values_mut().filter_map(|it| it.thread.take()?.join().ok()).collect());
+            }
+            drop(threads);
+            thread::sleep(Duration::from_millis(2));
+        }
+        None
+    }
+
     /// Is zero unless a shard serves a guest that waits for each write.
     pub(crate) fn get_poll_time(&self) -> Duration {
         self.lock_threads().values().map(|it| it.monitor.get_poll_time()).max().unwrap_or_default()
@@ -213,10 +242,16 @@ impl Shards {
     }
 }
 
+fn log_failed_resume(result: Result<(), ShardError>) {
+    if let Err(error) = result {
+        tracing::error!(%error, "cannot reopen a disk after a cancelled restart; restart the node");
+    }
+}
+
 impl ShardThread {
     fn request_stop(&self) {
         self.monitor.request_stop();
-        self.thread.thread().unpark();
+        self.thread.as_ref().inspect(|it| it.thread().unpark());
         // Without the wake-up, the shard stops at its next tick.
         _ = self.waker.wake();
     }
@@ -236,7 +271,7 @@ impl ShardLaunch {
     fn run<O: DiskOpener>(
         mut self,
         event_loop: EventLoop,
-        mut opener: O,
+        opener: &mut O,
         on_start: impl FnOnce(Result<(), ShardError>) + 'static,
     ) {
         let slot = self.slot;

@@ -45,6 +45,8 @@ enum Command {
     Node(commands::node::NodeArgs),
     /// Run an NBD frontend whose clients outlive the failure of any node
     Attach(commands::attach::AttachArgs),
+    /// Restart a node or frontend whose binary or config has changed, and keep its clients connected
+    Reload(commands::reload::ReloadArgs),
     /// Declare libvirt's live migrations. libvirtd runs it, through /etc/libvirt/hooks/qemu.d/qvol
     LibvirtHook(libvirt::hook::HookArgs),
     /// Create a cluster's CA and config
@@ -90,6 +92,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Upgrade(arguments) => arguments.run(&load_config()?),
         Command::Node(arguments) => arguments.run(&load_config()?),
         Command::Attach(arguments) => arguments.run(&load_config()?),
+        Command::Reload(arguments) => arguments.run(),
         Command::LibvirtHook(arguments) => arguments.run(load_config),
         Command::Init(arguments) => arguments.run(config_path),
         Command::Invite(arguments) => arguments.run(&load_config()?),

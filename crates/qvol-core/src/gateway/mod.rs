@@ -18,6 +18,7 @@ mod overload;
 mod path_faults;
 mod rendezvous;
 mod resolution;
+mod restart;
 mod shard_calls;
 mod shard_updates;
 mod standalone_controllers;
@@ -29,6 +30,7 @@ use std::{
 };
 
 pub use self::disk_changes::DiskRequest;
+pub use self::restart::RestartToken;
 use self::{
     calls::OutgoingCall, candidate::Candidate, controller::Controller, frontend::Frontend,
     gossip::Gossip, local_shards::LocalShards, lookup::Lookups, name_queries::StoreQueries,
@@ -369,10 +371,7 @@ impl Gateway {
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.controllers
-            .values()
-            .all(|controller| controller.list_successors(&self.context).is_empty())
-            && self.frontend.is_stopped()
+        self.has_handed_over() && self.frontend.is_stopped()
     }
 
     /// Only sets what the status reports.

@@ -39,6 +39,10 @@ pub enum CloseReason {
     UntaggedWrite,
     #[error("the hosts refuse this process as a duplicate, so the client must reconnect")]
     DuplicateProcess,
+    #[error("a TLS connection cannot outlast a restart, so the client must reconnect")]
+    Restart,
+    #[error("the restarted process has another identity, or does not allow the client's address")]
+    ChangedConfig,
     #[error("a large request has stalled, and other connections need its memory")]
     Evicted,
     #[error(transparent)]
@@ -69,7 +73,7 @@ pub struct Connection {
     /// `None` on the Unix socket.
     pub address_pair: Option<AddressPair>,
     pub turn: TurnState,
-    input: Input,
+    pub input: Input,
     /// `input` may hold a complete option or request, although the socket is drained.
     has_undecoded_input: bool,
     waited_seconds: u32,
@@ -81,17 +85,23 @@ impl Connection {
         let mut output = Output::default();
         let target = Target::new(&peer, VolumeSelector::default().into());
         let negotiation = Negotiation::new(peer, tls_policy, tls_config, &mut output);
-        Ok(Self {
-            address_pair: get_address_pair(&socket),
-            stream: Stream::register(socket, registry, token)?,
+        let stream = Stream::register(socket, registry, token)?;
+        let phase = Phase::Negotiating(Box::new(negotiation));
+        Ok(Self::new(stream, phase, target, (Input::default(), output)))
+    }
+
+    pub fn new(stream: Stream, phase: Phase, target: Target, (input, output): (Input, Output)) -> Self {
+        Self {
+            address_pair: get_address_pair(stream.get_socket()),
+            stream,
             output,
-            phase: Phase::Negotiating(Box::new(negotiation)),
+            phase,
             target,
             turn: TurnState::default(),
-            input: Input::default(),
-            has_undecoded_input: false,
+            has_undecoded_input: !input.get_unread().is_empty(),
+            input,
             waited_seconds: 0,
-        })
+        }
     }
 
     /// Returns the id under which the node knows the connection, if it does.

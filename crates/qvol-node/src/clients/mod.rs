@@ -9,6 +9,7 @@ mod listener;
 mod negotiation;
 mod requests;
 mod resets;
+mod restart;
 mod stream;
 mod turns;
 
@@ -35,7 +36,7 @@ use qvol_transport::credentials::Credentials;
 use rustls::ServerConfig;
 use slab::Slab;
 
-pub use self::resets::CONNECTION_FILE;
+pub use self::{resets::CONNECTION_FILE, restart::SavedClients};
 use self::{
     admission::Admission,
     budget::{Account, HostUsage},
@@ -75,9 +76,9 @@ impl ExportPolicy {
 pub struct Clients {
     registry: Registry,
     listeners: Vec<Listener>,
-    /// Taken by the TCP listener.
-    tcp_access: Option<(Vec<IpNet>, Option<Arc<ServerConfig>>)>,
-    /// Also taken by the TCP listener, for `resets`.
+    /// Who may connect over TCP.
+    tcp_access: (Vec<IpNet>, Option<Arc<ServerConfig>>),
+    /// Taken by the TCP listener, for `resets`.
     connection_path: Option<PathBuf>,
     resets: Option<Resets>,
     connections: Slab<Connection>,
@@ -106,7 +107,7 @@ impl Clients {
         let mut clients = Self {
             registry: registry.try_clone()?,
             listeners: Vec::new(),
-            tcp_access: Some((options.allowed_networks, options.tls_config)),
+            tcp_access: (options.allowed_networks, options.tls_config),
             connection_path,
             resets: None,
             connections: Slab::new(),
@@ -134,8 +135,12 @@ impl Clients {
     }
 
     pub fn add_tcp_listener(&mut self, socket: TcpListener) -> io::Result<()> {
-        let (allowed_networks, tls) = self.tcp_access.take().ok_or(io::ErrorKind::AlreadyExists)?;
+        if self.resets.is_some() {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        let (allowed_networks, tls) = self.tcp_access.clone();
         self.resets = Some(Resets::start(socket.try_clone()?, self.connection_path.take())?);
+        self.record_open_connections();
         self.add_listener(ListenerSocket::Tcp { socket, allowed_networks, tls })
     }
 
@@ -257,18 +262,30 @@ impl Clients {
         let Some(index) = self.find_connection(id) else { return };
         self.schedule(index);
         self.needs_poll = true;
-        let mut others = self.connections.iter().filter_map(|(_, other)| other.get_requests());
-        let sibling = others.find(|other| volume.is_some() && other.volume == volume);
-        let shares = sibling.map(|it| it.account.get_shares()).unwrap_or_default();
-        let mut account = Account::new(self.usage.clone(), shares);
-        if self.connections[index].target.client.is_guest() {
-            account.join_writers();
-        }
+        let others = self.connections.iter().map(|(_, other)| other);
+        let account = Self::open_account(&self.usage, others, volume, &self.connections[index].target);
         if let Err(reason) =
             self.connections[index].finish_open(id, volume, result, account, node, &self.policy)
         {
             self.close_connection(index, &reason, node);
         }
+    }
+
+    /// Returns an account that shares the budget of `volume` with its connections among `others`.
+    fn open_account<'a>(
+        usage: &Rc<HostUsage>,
+        others: impl Iterator<Item = &'a Connection>,
+        volume: Option<VolumeId>,
+        target: &Target,
+    ) -> Account {
+        let mut others = others.filter_map(Connection::get_requests);
+        let sibling = others.find(|other| volume.is_some() && other.volume == volume);
+        let shares = sibling.map(|it| it.account.get_shares()).unwrap_or_default();
+        let mut account = Account::new(usage.clone(), shares);
+        if target.client.is_guest() {
+            account.join_writers();
+        }
+        account
     }
 
     pub fn complete_request(

@@ -7,10 +7,11 @@ use qvol_nbd::{
     Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal, Session, TlsPolicy,
 };
 use rustls::ServerConfig;
+use serde::{Deserialize, Serialize};
 
 use super::{ExportPolicy, export_name::ExportName, stream::Stream};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     Options,
     /// The reply to NBD_OPT_STARTTLS is being sent in plaintext.
@@ -18,12 +19,14 @@ pub enum Step {
     /// Waits until the node knows of the hangups that precede the request.
     OpenRequested,
     /// Waits for [`qvol_core::Event::Opened`].
+    #[serde(skip)]
     Opening(ConnectionId),
     /// Only the reply to NBD_OPT_ABORT is left to send.
     Aborted,
 }
 
 /// What the last export name asked for, and the identity that it gives the client.
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Target {
     pub volume: VolumeSelector,
     pub client: ClientId,
@@ -43,10 +46,10 @@ impl Target {
 
 pub struct Negotiation {
     pub step: Step,
-    handshake: Handshake,
-    peer: Peer,
-    tls_config: Option<Arc<ServerConfig>>,
-    allows_multi_connection: bool,
+    pub handshake: Handshake,
+    pub peer: Peer,
+    pub tls_config: Option<Arc<ServerConfig>>,
+    pub allows_multi_connection: bool,
 }
 
 impl Negotiation {

@@ -10,6 +10,7 @@ use qvol_nbd::{
     Command, Decoded, Errno, Extent, Input, Output, ProtocolError, ReadSegment, Request,
     RequestHeader, Session, get_zeroes, wire,
 };
+use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use super::budget::{Account, MAX_REGULAR_REQUEST_BYTES};
@@ -76,7 +77,7 @@ pub enum Wait {
 }
 
 /// How far a client that sends NBD_CMD_DISC has left.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Departure {
     None,
     /// It has hung up, and the input holds all that it sent.
@@ -96,6 +97,8 @@ pub struct Requests {
     pub account: Account,
     pub wait: Wait,
     pub departure: Departure,
+    /// A planned restart waits for the pending requests, so no other starts.
+    pub is_paused: bool,
     /// Keyed by the cookie given to the node, because a client may reuse its own.
     pending: Slab<PendingRequest>,
     /// The charges of the pending requests and of the one being received.
@@ -119,6 +122,7 @@ impl Requests {
         session: Session,
         account: Account,
     ) -> Self {
+        let partial_write_bytes = session.get_partial_write_bytes();
         Self {
             id,
             volume,
@@ -126,8 +130,9 @@ impl Requests {
             account,
             wait: Wait::Input,
             departure: Departure::None,
+            is_paused: false,
             pending: Slab::new(),
-            charged_bytes: 0,
+            charged_bytes: partial_write_bytes.map_or(0, |it| it + REQUEST_OVERHEAD_BYTES),
             liveness_check: volume.map_or(LivenessCheck::Needless, |_| LivenessCheck::Due),
             stalled_seconds: 0,
             paused_seconds: 0,
@@ -140,8 +145,12 @@ impl Requests {
         self.pending.is_empty()
     }
 
+    pub fn find_oldest_start(&self) -> Option<Duration> {
+        self.pending.iter().map(|(_, pending)| pending.start_time).min()
+    }
+
     fn has_room(&self) -> bool {
-        self.pending.len() < MAX_PENDING_COUNT
+        !self.is_paused && self.pending.len() < MAX_PENDING_COUNT
     }
 
     /// Whether a write is pending, or waits in `input`.

@@ -16,6 +16,7 @@ use rustix::{
     net::{RecvFlags, SendAncillaryBuffer, SendFlags},
 };
 use rustls::{ServerConfig, ServerConnection, pki_types::CertificateDer};
+use serde::{Deserialize, Serialize};
 
 /// rustls alone would read the socket 4 KiB at a time.
 const TLS_READ_BYTES: usize = 64 << 10;
@@ -51,8 +52,8 @@ impl Read for Socket {
 }
 
 /// What the socket has shown of the client's end. It only advances.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum PeerState {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum PeerState {
     Open,
     /// The client will send nothing beyond what the socket already holds.
     HungUp,
@@ -87,6 +88,21 @@ impl Stream {
             is_watching_send: false,
             peer_state: PeerState::Open,
         })
+    }
+
+    /// Continues from the previous process, and finds a hangup since then.
+    pub fn resume(&mut self, peer_state: PeerState) {
+        (self.peer_state, self.is_readable) = (peer_state, true);
+        self.probe_hangup();
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.tls.is_some()
+    }
+
+    pub fn into_socket(self) -> (OwnedFd, PeerState) {
+        let socket = Rc::into_inner(self.reader.into_inner().0);
+        (socket.expect("only `reader` holds the socket"), self.peer_state)
     }
 
     /// Sends any TLS alert or close_notify if the socket has room, and stops watching it.
@@ -172,7 +188,7 @@ impl Stream {
         });
     }
 
-    fn get_socket(&self) -> &OwnedFd {
+    pub fn get_socket(&self) -> &OwnedFd {
         &self.reader.get_ref().0
     }
 

@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use qvol_core::{Call, MachineId, NodeClient, NodeId, Reply};
-use qvol_node::{CATALOG_FILE, Handle, Host, NbdOptions, Options, load_catalog};
+use qvol_node::{CATALOG_FILE, Handle, NbdOptions, Options, load_catalog};
 use qvol_transport::{
     LinkOptions,
     credentials::{Credentials, Role},
@@ -13,7 +13,7 @@ use qvol_transport::{
 use crate::{
     config::Config,
     runtime::{
-        self, Supervisor, cache_directory::get_cache_directory, listeners::NbdListeners, logging,
+        self, Supervisor, cache_directory::get_cache_directory, listeners::NbdListeners, logging, restart::{RestartArgs, Restarter},
     },
 };
 
@@ -35,6 +35,8 @@ pub struct AttachArgs {
     /// The directory of the certificate [default: credentials/frontend, then credentials/host]
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
+    #[command(flatten)]
+    restart: RestartArgs,
 }
 
 impl AttachArgs {
@@ -51,7 +53,8 @@ impl AttachArgs {
             }
             None => config.load_credentials(Role::Frontend)?,
         };
-        let (log_monitor, _log_guard) = logging::start_logging(&config.node);
+        let mut restarter = Restarter::new(&self.restart, config, &credentials, None)?;
+        let (log_monitor, log_guard) = logging::start_logging(&config.node);
         let listeners = NbdListeners::open(&self.socket)?;
 
         // A frontend that restarts keeps its id, and so succeeds itself as the writer at once.
@@ -81,14 +84,13 @@ impl AttachArgs {
             cache_directory: None,
         };
         add_known_hosts(&mut options, config, self.node.as_deref());
-        let host = Host::new(options)?;
+        let host = restarter.create_host(options)?;
         let node = host.get_handle();
         let check = warn_if_host_is_unknown(node.clone(), self.node);
         Supervisor { node, credentials, log_monitor }.spawn(check)?;
         tracing::info!(socket = %socket.display(), %id, "the frontend is ready");
         runtime::notify_ready();
-        host.run()?;
-        Ok(())
+        restarter.run_host(host, log_guard).map(drop)
     }
 }
 

@@ -43,6 +43,9 @@ enum DevCommand {
         action: NodeAction,
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
+        /// The program that `restart` runs [default: this one]
+        #[arg(long, value_name = "PATH")]
+        binary: Option<PathBuf>,
     },
     /// Inject a fault into the store, which stays in force until `restore`
     Store { fault: StoreFault },
@@ -65,9 +68,11 @@ impl DevArgs {
             }
             DevCommand::Down => dev::stop_cluster(&directory),
             DevCommand::Status { .. } => print_status(&open_cluster()?),
-            DevCommand::Node { action, names } => {
+            DevCommand::Node { action, names, binary } => {
+                anyhow::ensure!(binary.is_none() || matches!(action, NodeAction::Restart), "--binary applies only to `restart`");
+                let binary = super::reload::resolve_binary(binary)?;
                 let names: Vec<_> = names.iter().map(String::as_str).collect();
-                open_cluster()?.apply_node_action(action, &names)
+                open_cluster()?.apply_node_action_with(action, &names, &binary)
             }
             DevCommand::Store { fault } => open_cluster()?.apply_store_fault(fault),
             DevCommand::InjectStoreFault { fault } => open_cluster()?.inject_store_fault(fault),

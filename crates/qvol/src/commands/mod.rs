@@ -13,6 +13,7 @@ pub mod init;
 pub mod join;
 pub mod node;
 pub mod pin;
+pub mod reload;
 mod rotation;
 pub mod status;
 pub mod top;

@@ -6,7 +6,7 @@ use anyhow::Context;
 use qvol_admin::ServerOptions;
 use qvol_catalog::Catalog;
 use qvol_core::HostInfo;
-use qvol_node::{CatalogHandle, Handle, Host, NbdOptions, Options, ShardError};
+use qvol_node::{CatalogHandle, Handle, NbdOptions, Options, ShardError};
 use qvol_transport::{
     LinkOptions,
     credentials::{Credentials, Identity, Role},
@@ -22,6 +22,7 @@ use crate::{
         disks::DiskSet,
         listeners::{NbdListeners, bind_optional_tcp, bind_tcp},
         logging,
+        restart::{RestartArgs, Restarter},
         socket_closer::SocketCloser,
     },
     store_files,
@@ -39,6 +40,8 @@ pub struct NodeArgs {
     /// Create and format an empty data directory; unsafe where a disk could fail to mount
     #[arg(long)]
     format_if_empty: bool,
+    #[command(flatten)]
+    restart: RestartArgs,
 }
 
 impl NodeArgs {
@@ -51,8 +54,10 @@ impl NodeArgs {
         let identity = credentials.get_identity();
         identity.get_node_id(None).map_err(anyhow::Error::msg)?;
         let host = config.get_node(&identity.name);
-        let (log_monitor, _log_guard) = logging::start_logging(host);
-        let _socket_closer = SocketCloser::spawn()
+        let admin_address = Some(host.get_admin_address(&identity.name));
+        let mut restarter = Restarter::new(&self.restart, config, &credentials, admin_address)?;
+        let (log_monitor, log_guard) = logging::start_logging(host);
+        let socket_closer = SocketCloser::spawn()
             .inspect_err(|error| tracing::warn!(%error, "cannot start the socket-closer process"));
 
         // The peer port comes first, so that a second node never touches the first one's socket.
@@ -83,7 +88,7 @@ impl NodeArgs {
             },
             cache_directory,
         };
-        let process = Host::new(options)?;
+        let process = restarter.create_host(options)?;
         let node = process.get_handle();
 
         let (start_sender, start_receiver) = oneshot::channel();
@@ -130,7 +135,7 @@ impl NodeArgs {
             );
         })?;
 
-        process.run()?;
+        let _guards = restarter.run_host(process, (socket_closer, log_guard))?;
         if let Ok(error) = error_receiver.try_recv() {
             return Err(anyhow::Error::from_boxed(error));
         }

@@ -27,6 +27,7 @@ use crate::{
     config::{self, Config},
     credentials::{connect_client, create_authority},
     files,
+    runtime::restart::{Outcome, Request, request_restart},
     runtime::disks::DiskSet,
 };
 
@@ -75,6 +76,8 @@ pub enum NodeAction {
     Resume,
     /// Start the node, however it ended
     Start,
+    /// Restart the nodes one by one, and keep their clients connected
+    Restart,
     /// Empty a stopped node's disks
     Wipe,
 }
@@ -194,16 +197,30 @@ impl LocalCluster {
     }
 
     fn start_nodes(&self, nodes: &[Daemon]) -> anyhow::Result<()> {
+        self.start_nodes_with(nodes, &std::env::current_exe()?)
+    }
+
+    fn start_nodes_with(&self, nodes: &[Daemon], binary: &Path) -> anyhow::Result<()> {
         readiness::start_all(nodes, |node| {
             let host = self.config.get_node(&node.name);
             if let Some(directory) = layout::get_short_socket_directory(&host.nbd_socket) {
                 layout::create_short_socket_directory(directory)?;
             }
-            let mut command = self.build_qvol_command()?;
+            let mut command = self.build_command(binary);
             command.args(["node", "--format-if-empty", "--credentials"]);
             command.arg(self.get_credentials_directory(&node.name));
             Ok(command)
         })
+    }
+
+    fn restart_node(&self, node: &Daemon, binary: &Path) -> anyhow::Result<()> {
+        let pid = node.get_pid().with_context(|| format!("{} has exited", node.name))?;
+        let request = Request { binary: binary.to_owned(), is_forced: true };
+        if request_restart(pid, &request).with_context(|| node.name.clone())? == Outcome::Exiting {
+            process::terminate_all(std::slice::from_ref(node))?;
+            self.start_nodes_with(std::slice::from_ref(node), binary)?;
+        }
+        Ok(())
     }
 
     /// Starts a `qvol attach` that stops with the cluster, and returns its socket.
@@ -220,9 +237,13 @@ impl LocalCluster {
     }
 
     fn build_qvol_command(&self) -> anyhow::Result<Command> {
-        let mut command = Command::new(std::env::current_exe()?);
+        Ok(self.build_command(&std::env::current_exe()?))
+    }
+
+    fn build_command(&self, binary: &Path) -> Command {
+        let mut command = Command::new(binary);
         command.arg("--config").arg(&self.config.path).current_dir(&self.directory);
-        Ok(command)
+        command
     }
 
     pub fn connect(&self) -> anyhow::Result<Client> {
@@ -252,6 +273,11 @@ impl LocalCluster {
     }
 
     pub fn apply_node_action(&self, action: NodeAction, names: &[&str]) -> anyhow::Result<()> {
+        self.apply_node_action_with(action, names, &std::env::current_exe()?)
+    }
+
+    /// `binary` is the program that [`NodeAction::Restart`] runs.
+    pub fn apply_node_action_with(&self, action: NodeAction, names: &[&str], binary: &Path) -> anyhow::Result<()> {
         let mut nodes = Vec::new();
         for &name in names {
             ensure!(
@@ -260,7 +286,7 @@ impl LocalCluster {
             );
             let node = Daemon::new(&self.directory, name);
             match (action, node.get_pid()) {
-                (NodeAction::Pause | NodeAction::Resume, None) => {
+                (NodeAction::Pause | NodeAction::Resume | NodeAction::Restart, None) => {
                     bail!("{name} is stopped; start it with `qvol dev node start {name}`")
                 }
                 (NodeAction::Wipe, Some(_)) => {
@@ -278,6 +304,7 @@ impl LocalCluster {
                 process::signal_all(&nodes, Signal::CONT)?;
                 self.start_nodes(&nodes)
             }
+            NodeAction::Restart => nodes.iter().try_for_each(|it| self.restart_node(it, binary)),
             NodeAction::Wipe => names.iter().try_for_each(|name| {
                 self.list_data_directories(name).iter().try_for_each(|directory| {
                     clear_directory(directory)

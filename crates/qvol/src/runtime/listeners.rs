@@ -12,6 +12,7 @@ use std::{
         },
     },
     path::Path,
+    sync::{Mutex, PoisonError},
     time::Duration,
 };
 
@@ -26,6 +27,27 @@ const BACKLOG: i32 = 4096;
 const SOCKET_MODE: u32 = 0o660;
 /// How soon a node opens an optional listener once its address is free.
 const REBIND_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The listeners of the process before a planned restart, until they are bound again.
+static INHERITED: Mutex<Vec<OwnedFd>> = Mutex::new(Vec::new());
+
+/// Closes the listeners of the previous call that have not been taken.
+pub fn set_inherited(listeners: Vec<OwnedFd>) {
+    *INHERITED.lock().unwrap_or_else(PoisonError::into_inner) = listeners;
+}
+
+fn take_inherited(is_match: impl Fn(&OwnedFd) -> bool) -> Option<OwnedFd> {
+    let mut listeners = INHERITED.lock().unwrap_or_else(PoisonError::into_inner);
+    listeners.extract_if(.., |listener| is_match(listener)).next()
+}
+
+fn get_address<T: TryFrom<net::SocketAddrAny>>(socket: &OwnedFd) -> Option<T> {
+    net::getsockname(socket).ok()?.try_into().ok()
+}
+
+pub fn is_abstract(socket: &OwnedFd) -> bool {
+    get_address(socket).is_some_and(|it: SocketAddrUnix| it.abstract_name().is_some())
+}
 
 #[derive(Default)]
 pub struct NbdListeners {
@@ -75,6 +97,11 @@ impl NbdListeners {
 
 /// Returns a non-blocking listener. `key` names the setting that `address` comes from.
 pub fn bind_tcp(address: SocketAddr, key: &str) -> anyhow::Result<TcpListener> {
+    if let Some(listener) = take_inherited(|it| get_address(it) == Some(address)) {
+        return Ok(listener.into());
+    }
+    let has_port = |it: &OwnedFd| get_address(it).is_some_and(|it: SocketAddr| it.port() == address.port());
+    drop(take_inherited(has_port));
     let listener = TcpListener::bind(address)
         .with_context(|| format!("cannot listen on {address} (`{key}` in the config)"))?;
     net::listen(&listener, BACKLOG)?;
@@ -107,6 +134,9 @@ pub fn bind_optional_tcp(address: SocketAddr, key: &'static str, node: &Handle) 
 fn bind_unix(path: &Path) -> anyhow::Result<UnixListener> {
     let address = SocketAddrUnix::new(path)
         .context("a Unix socket's path holds at most 107 bytes; choose a shorter one")?;
+    if let Some(listener) = take_inherited(|it| get_address(it).as_ref() == Some(&address)) {
+        return Ok(listener.into());
+    }
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let create_socket = || net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None);
     match fs::symlink_metadata(path) {

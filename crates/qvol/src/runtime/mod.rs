@@ -7,6 +7,7 @@ mod heap;
 pub mod listeners;
 pub mod logging;
 pub mod mounts;
+pub mod restart;
 pub mod socket_closer;
 mod supervisor;
 

@@ -56,9 +56,11 @@ impl Supervisor {
     }
 }
 
-/// Tells systemd or `qvol dev` that this process serves.
+/// Tells systemd, `qvol dev` or `qvol reload` that this process serves.
 pub fn notify_ready() {
+    if !super::restart::report_restart() {
     notify(&[NotifyState::Ready, NotifyState::MainPid(std::process::id())]);
+}
 }
 
 fn notify(states: &[NotifyState]) {

@@ -7,6 +7,7 @@ use super::{
     connection::{Connection, HandshakeStep, Phase, RenumberingStep},
     departures::Departures,
     queue::RequestQueue,
+    restart::{SavedConnection, SavedDeparture},
 };
 use crate::{
     Access, ClientId, CloseKind, ConnectedClient, ConnectionId, ConnectionNumber, Departure, Event,
@@ -61,6 +62,19 @@ impl Connections {
             self.departures.insert(now, departure, has_claim);
         }
         self.is_changed = true;
+    }
+
+    pub fn save(&self) -> Vec<SavedConnection> {
+        self.connections.iter().filter_map(|(id, it)| SavedConnection::new(*id, it)).collect()
+    }
+
+    pub fn restore(connections: Vec<SavedConnection>, departures: Vec<SavedDeparture>) -> Self {
+        Self {
+            connections: connections.into_iter().map(SavedConnection::restore).collect(),
+            departures: Departures::restore(departures),
+            grant: None,
+            is_changed: true,
+        }
     }
 
     pub fn get_count(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::connections::RoleView;
+use super::{connections::RoleView, restart::SavedDeparture};
 use crate::{ClientId, Departure};
 
 /// A departure without effect, and a closed session, stay this long in case a claim is on its way.
@@ -23,6 +23,26 @@ struct PendingDeparture {
 pub(super) struct Departures(Vec<PendingDeparture>);
 
 impl Departures {
+    pub fn save(&self) -> Vec<SavedDeparture> {
+        let save = |PendingDeparture { departure, has_claim, is_reported, .. }| SavedDeparture {
+            departure,
+            has_claim,
+            is_reported,
+        };
+        self.0.iter().cloned().map(save).collect()
+    }
+
+    /// [`LINGER_TIME`] starts again.
+    pub fn restore(saved: Vec<SavedDeparture>) -> Self {
+        let restore = |SavedDeparture { departure, has_claim, is_reported }| PendingDeparture {
+            departure,
+            closed_at: Duration::ZERO,
+            has_claim,
+            is_reported,
+        };
+        Self(saved.into_iter().map(restore).collect())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -6,6 +6,7 @@ mod departures;
 mod failover;
 mod pieces;
 mod queue;
+mod restart;
 mod session;
 
 use std::{
@@ -14,6 +15,7 @@ use std::{
 };
 
 pub(crate) use self::failover::Suspicions;
+pub use self::restart::SavedFrontend;
 use self::session::Session;
 use crate::{
     AttachmentStatus, ClientCheck, ClientId, ClientState, ClientStates, CloseKind, ConnectionId,
@@ -176,7 +178,7 @@ impl Frontend {
         let mut states = Vec::from_iter(clients.iter().filter_map(find_state));
         states.sort_by_key(|(_, it)| !matches!(it, ClientState::Exited | ClientState::OtherBoot));
         states.truncate(MAX_CLIENT_COUNT);
-        let (incarnation, machine) = (context.incarnation, context.machine);
+        let (incarnation, machine) = (context.frontend_incarnation, context.machine);
         let plain_session = session.filter(|it| it.connections.has_plain_tool()).map(|it| it.id);
         let answer = ClientStates { asked_at, incarnation, machine, states, plain_session };
         context

@@ -136,6 +136,20 @@ impl WritePiece {
 }
 
 impl RequestQueue {
+    /// Continues after the numbers of [`Self::get_counts`].
+    pub fn from_counts([read_count, write_count]: [u64; 2]) -> Self {
+        Self { read_count, write_count, ..Self::default() }
+    }
+
+    /// Returns how many reads and writes have been numbered.
+    pub fn get_counts(&self) -> [u64; 2] {
+        [self.read_count, self.write_count]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty() && self.writes.is_empty()
+    }
+
     pub fn submit(
         &mut self,
         context: &mut Context,

@@ -7,6 +7,7 @@ use super::{
     departures::LINGER_TIME,
     failover::{Probe, ProbeAction},
     queue::RequestQueue,
+    restart::SavedSession,
 };
 use crate::{
     AttachmentStatus, ClientId, CloseKind, ConnectionId, ControllerMessage, Epoch, Event,
@@ -59,7 +60,7 @@ impl Session {
         Self {
             id: SessionId {
                 frontend: context.id,
-                incarnation: context.incarnation,
+                incarnation: context.frontend_incarnation,
                 counter: context.allocate_token(),
             },
             config,
@@ -80,6 +81,55 @@ impl Session {
             takeover_request_count: 0,
             probe: Probe::default(),
         }
+    }
+
+    pub(super) fn is_quiescent(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub(super) fn has_orphaned_writes(&self) -> bool {
+        self.queue.has_orphaned_writes()
+    }
+
+    pub(super) fn save(&self) -> SavedSession {
+        let [read_count, write_count] = self.queue.get_counts();
+        SavedSession {
+            id: self.id,
+            config: self.config.clone(),
+            is_deleted: self.is_deleted,
+            epoch: self.epoch,
+            relay: self.relay,
+            has_status: self.status_at.is_some(),
+            report_sequence: self.report_sequence,
+            read_count,
+            write_count,
+            connections: self.connections.save(),
+            departures: self.connections.departures.save(),
+        }
+    }
+
+    pub(super) fn restore(context: &mut Context, saved: SavedSession) -> Self {
+        let config = saved.config.clone();
+        // The route leads on if the controller has moved meanwhile.
+        let location = Location { config, is_committed: saved.is_deleted, has_controller: false };
+        context.routes.learn(context.id, &location, context.now);
+        let mut session = Self {
+            id: saved.id,
+            is_deleted: saved.is_deleted,
+            connections: Connections::restore(saved.connections, saved.departures),
+            queue: RequestQueue::from_counts([saved.read_count, saved.write_count]),
+            epoch: saved.epoch,
+            relay: saved.relay,
+            status_at: saved.has_status.then_some(context.now),
+            report_sequence: saved.report_sequence,
+            ..Self::new(context, saved.config)
+        };
+        if saved.has_status {
+            context.routes.record_session_config(&session.config, context.now);
+            let view = RoleView { session: session.id, config: &session.config };
+            session.connections.apply_config(context, &mut session.queue, view);
+        }
+        session
     }
 
     pub fn add_connection(
@@ -397,7 +447,7 @@ impl Session {
         let report = SessionReport {
             preferred_controller: self.choose_controller(context, preferred),
             machine: context.machine,
-            is_stopping: context.is_stopping,
+            is_stopping: context.is_stopping && !context.is_restarting,
             ..self.connections.build_report(&self.queue, view)
         };
         if self.last_report.as_deref() != Some(&report) {

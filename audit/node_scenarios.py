@@ -74,6 +74,17 @@ def restart_two_members(nemesis: Nemesis, volume: str) -> None:
     nemesis.hold_faults(1)
 
 
+def restart_in_place(nemesis: Nemesis, volume: str) -> None:
+    """Planned restarts of the writer's frontend and of the controller, which must block no client."""
+    writer = nemesis.frontends[nemesis.writers[volume]]
+    for name in (writer, nemesis.statuses[volume]["controller"]):
+        nemesis.log_note(f"  restart {name} in place")
+        pid = nemesis.cluster.get_pids()[name]
+        nemesis.cluster.run_command("reload", "--force", str(pid))
+        nemesis.hold_faults(1)
+        nemesis.wait_for_health()
+
+
 def lose_majority(nemesis: Nemesis, volume: str) -> None:
     """The majority that returns includes a stale member."""
     stale, second, third = nemesis.list_members(volume)

@@ -204,7 +204,11 @@ impl Shards {
 
     /// Stops every shard and keeps its slot, so that no host takes its replicas for absent. Returns
     /// `None` unless all have stopped, and `is_quiet` holds, within `timeout`.
-    pub(crate) fn suspend_all(&self, timeout: Duration, is_quiet: impl Fn() -> bool) -> Option<Vec<Resume>> {
+    pub(crate) fn suspend_all(
+        &self,
+        timeout: Duration,
+        is_quiet: impl Fn() -> bool,
+    ) -> Option<Vec<Resume>> {
         let deadline = Instant::now() + timeout;
         let has_stopped = |shard: &ShardThread| {
             shard.request_stop();
@@ -214,7 +218,9 @@ impl Shards {
             let is_quiet = is_quiet();
             let mut threads = self.lock_threads();
             if threads.values().filter(|shard| !has_stopped(shard)).count() == 0 && is_quiet {
-                return Some(threads.values_mut().filter_map(|it| it.thread.take()?.join().ok()).collect());
+                return Some(
+                    threads.values_mut().filter_map(|it| it.thread.take()?.join().ok()).collect(),
+                );
             }
             drop(threads);
             thread::sleep(Duration::from_millis(2));

@@ -90,7 +90,12 @@ impl Connection {
         Ok(Self::new(stream, phase, target, (Input::default(), output)))
     }
 
-    pub fn new(stream: Stream, phase: Phase, target: Target, (input, output): (Input, Output)) -> Self {
+    pub fn new(
+        stream: Stream,
+        phase: Phase,
+        target: Target,
+        (input, output): (Input, Output),
+    ) -> Self {
         Self {
             address_pair: get_address_pair(stream.get_socket()),
             stream,

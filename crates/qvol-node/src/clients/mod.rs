@@ -36,7 +36,6 @@ use qvol_transport::credentials::Credentials;
 use rustls::ServerConfig;
 use slab::Slab;
 
-pub use self::{resets::CONNECTION_FILE, restart::SavedClients};
 use self::{
     admission::Admission,
     budget::{Account, HostUsage},
@@ -48,6 +47,7 @@ use self::{
     resets::Resets,
     turns::Turns,
 };
+pub use self::{resets::CONNECTION_FILE, restart::SavedClients};
 use crate::NbdOptions;
 
 /// A connection's token is its index. The index is also the low bits of its [`ConnectionId`]s, whose
@@ -263,7 +263,8 @@ impl Clients {
         self.schedule(index);
         self.needs_poll = true;
         let others = self.connections.iter().map(|(_, other)| other);
-        let account = Self::open_account(&self.usage, others, volume, &self.connections[index].target);
+        let account =
+            Self::open_account(&self.usage, others, volume, &self.connections[index].target);
         if let Err(reason) =
             self.connections[index].finish_open(id, volume, result, account, node, &self.policy)
         {

@@ -13,17 +13,24 @@ const SHUTDOWN_TIMEOUT: Duration = from_millis(2000);
 impl World {
     /// Kills the process. Its peers and clients see their connections close.
     pub fn crash(&mut self, node: NodeIndex) {
-        self.reset_links(node);
+        let was_running = self.is_running(node);
         self.drop_held_traffic(node);
+        self.stop_process(node);
+        if was_running {
+            for client in self.machines[node].clients.clone() {
+                self.abandon_connection(client);
+            }
+        }
+    }
+
+    pub(super) fn stop_process(&mut self, node: NodeIndex) {
+        self.reset_links(node);
         let machine = &mut self.machines[node];
         machine.unanswered_calls.clear();
         if let Some(process) = machine.process.take() {
             machine.disks.close_shards(process.further_shards);
             machine.image = Some(process.shard.into_storage().backend.into_image());
             self.trace(format_args!("n{node} stops"));
-            for client in self.machines[node].clients.clone() {
-                self.abandon_connection(client);
-            }
         }
     }
 

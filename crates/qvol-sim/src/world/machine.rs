@@ -60,6 +60,8 @@ pub(super) struct Machine {
     pub clients: Vec<ClientIndex>,
     /// By token.
     pub unanswered_calls: BTreeSet<usize>,
+    /// The requests that wait in the sockets while a planned restart drains.
+    pub unread_requests: Option<Vec<crate::input::Input>>,
     pub send_queue: SendQueue,
     /// When the network interface has finished what it has started.
     pub send_end_time: Duration,
@@ -92,6 +94,7 @@ impl Machine {
             poll_time: DEFAULT_POLL_TIME,
             clients: Vec::new(),
             unanswered_calls: BTreeSet::new(),
+            unread_requests: None,
             send_queue: SendQueue::default(),
             send_end_time: Duration::ZERO,
             receive_end_time: Duration::ZERO,

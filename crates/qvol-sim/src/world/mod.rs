@@ -11,6 +11,7 @@ mod markers;
 mod namesake;
 mod paths;
 mod proxies;
+mod restarts;
 mod threads;
 mod volumes;
 

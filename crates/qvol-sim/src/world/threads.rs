@@ -56,6 +56,11 @@ impl World {
     }
 
     pub(super) fn push_input(&mut self, node: NodeIndex, input: Input) {
+        if let (Input::Request(..), Some(unread)) =
+            (&input, &mut self.machines[node].unread_requests)
+        {
+            return unread.push(input);
+        }
         match input {
             Input::Message { to, .. } => self.push_to_thread(node, to, input),
             Input::LinkDown(peer, channel) => {

@@ -33,6 +33,7 @@ mod only_copies;
 mod overload;
 mod overloaded_hosts;
 mod paths;
+mod planned_restarts;
 mod reads;
 mod rebuilds;
 mod retention;

@@ -13,7 +13,11 @@ use qvol_transport::{
 use crate::{
     config::Config,
     runtime::{
-        self, Supervisor, cache_directory::get_cache_directory, listeners::NbdListeners, logging, restart::{RestartArgs, Restarter},
+        self, Supervisor,
+        cache_directory::get_cache_directory,
+        listeners::NbdListeners,
+        logging,
+        restart::{RestartArgs, Restarter},
     },
 };
 

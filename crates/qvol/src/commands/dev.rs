@@ -69,7 +69,10 @@ impl DevArgs {
             DevCommand::Down => dev::stop_cluster(&directory),
             DevCommand::Status { .. } => print_status(&open_cluster()?),
             DevCommand::Node { action, names, binary } => {
-                anyhow::ensure!(binary.is_none() || matches!(action, NodeAction::Restart), "--binary applies only to `restart`");
+                anyhow::ensure!(
+                    binary.is_none() || matches!(action, NodeAction::Restart),
+                    "--binary applies only to `restart`"
+                );
                 let binary = super::reload::resolve_binary(binary)?;
                 let names: Vec<_> = names.iter().map(String::as_str).collect();
                 open_cluster()?.apply_node_action_with(action, &names, &binary)

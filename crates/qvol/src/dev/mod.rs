@@ -27,8 +27,8 @@ use crate::{
     config::{self, Config},
     credentials::{connect_client, create_authority},
     files,
-    runtime::restart::{Outcome, Request, request_restart},
     runtime::disks::DiskSet,
+    runtime::restart::{Outcome, Request, request_restart},
 };
 
 const DEFAULT_NODE_COUNT: u32 = 5;
@@ -277,7 +277,12 @@ impl LocalCluster {
     }
 
     /// `binary` is the program that [`NodeAction::Restart`] runs.
-    pub fn apply_node_action_with(&self, action: NodeAction, names: &[&str], binary: &Path) -> anyhow::Result<()> {
+    pub fn apply_node_action_with(
+        &self,
+        action: NodeAction,
+        names: &[&str],
+        binary: &Path,
+    ) -> anyhow::Result<()> {
         let mut nodes = Vec::new();
         for &name in names {
             ensure!(

@@ -100,7 +100,8 @@ pub fn bind_tcp(address: SocketAddr, key: &str) -> anyhow::Result<TcpListener> {
     if let Some(listener) = take_inherited(|it| get_address(it) == Some(address)) {
         return Ok(listener.into());
     }
-    let has_port = |it: &OwnedFd| get_address(it).is_some_and(|it: SocketAddr| it.port() == address.port());
+    let has_port =
+        |it: &OwnedFd| get_address(it).is_some_and(|it: SocketAddr| it.port() == address.port());
     drop(take_inherited(has_port));
     let listener = TcpListener::bind(address)
         .with_context(|| format!("cannot listen on {address} (`{key}` in the config)"))?;

@@ -59,8 +59,8 @@ impl Supervisor {
 /// Tells systemd, `qvol dev` or `qvol reload` that this process serves.
 pub fn notify_ready() {
     if !super::restart::report_restart() {
-    notify(&[NotifyState::Ready, NotifyState::MainPid(std::process::id())]);
-}
+        notify(&[NotifyState::Ready, NotifyState::MainPid(std::process::id())]);
+    }
 }
 
 fn notify(states: &[NotifyState]) {

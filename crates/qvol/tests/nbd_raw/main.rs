@@ -4,6 +4,7 @@
 mod client;
 #[path = "../common/mod.rs"]
 mod common;
+mod restarts;
 
 use std::{fs, thread, time::Duration};
 

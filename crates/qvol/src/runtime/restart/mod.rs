@@ -206,10 +206,15 @@ impl Checks {
             thread::sleep(Duration::from_millis(5));
         }
         let output = child.wait_with_output()?;
-        let [actual, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+        let [actual, errors] =
+            [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
         ensure!(output.status.success(), "{} ({})", errors.trim(), output.status);
         let expected = describe_identity(&self.credentials);
-        ensure!(actual.trim() == expected, "it would run as {:.200?}, not {expected:?}", actual.trim());
+        ensure!(
+            actual.trim() == expected,
+            "it would run as {:.200?}, not {expected:?}",
+            actual.trim()
+        );
         Ok(())
     }
 
@@ -217,7 +222,8 @@ impl Checks {
         let Some(address) = &self.admin_address else { return Ok(()) };
         let client = Client::new(vec![address.clone()], self.credentials.build_client_config())?;
         let name = self.credentials.get_identity().name;
-        let verdict = client.check_stop(&HostSelection { nodes: vec![name.clone()], rack: None })?;
+        let verdict =
+            client.check_stop(&HostSelection { nodes: vec![name.clone()], rack: None })?;
         ensure!(verdict.is_ok, "a volume needs this host; see `qvol host ok-to-stop {name}`");
         Ok(())
     }

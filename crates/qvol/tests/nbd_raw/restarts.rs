@@ -1,0 +1,128 @@
+//! Planned restarts under clients that cannot reconnect.
+
+use std::{fs, os::unix::fs::PermissionsExt, process::Command};
+
+use qvol_nbd::wire::*;
+
+use crate::{
+    TRANSPORTS,
+    client::{RawClient, Transport, encode_header, encode_write},
+    common::{TestCluster, assert_contains, run_failing_command, run_qemu_io, wait_until},
+    start_cluster,
+};
+
+fn get_pid(cluster: &TestCluster) -> String {
+    cluster.get_dev_status()["nodes"][0]["pid"].to_string()
+}
+
+#[test]
+fn a_restart_keeps_partial_requests_replies_and_handshakes() {
+    const READ_BYTES: u32 = 16 << 20;
+    let (cluster, node) = start_cluster();
+    let pid = get_pid(&cluster);
+    for (transport, value) in TRANSPORTS.into_iter().zip(1..) {
+        let [mut writer, mut reader] = [(); 2].map(|()| RawClient::open(&node, transport, "disk"));
+        assert_eq!(writer.run_request(&encode_write(0, value, READ_BYTES)), 0);
+        reader.send_bytes(&encode_header(CMD_READ, 0, READ_BYTES));
+        reader.receive_bytes(16 + 100);
+        let write = encode_write(READ_BYTES.into(), value, 1 << 20);
+        let mut opening = RawClient::connect(&node, transport);
+        // The first part ends in the header, and the second in the payload.
+        for part in [&write[..10], &write[10..5000]] {
+            writer.send_bytes(part);
+            cluster.control_nodes("restart", &["node1"]);
+        }
+        opening.start_handshake("disk");
+        writer.send_bytes(&write[5000..]);
+        assert_eq!(writer.receive_bytes(16)[4..8], [0; 4]);
+        assert!(reader.receive_bytes(READ_BYTES as usize - 100).iter().all(|it| *it == value));
+        opening.finish_handshake();
+        assert_eq!(opening.read_block(u64::from(READ_BYTES) + (1 << 20) - 4096), value);
+        writer.disconnect();
+    }
+    assert_eq!(get_pid(&cluster), pid);
+}
+
+#[test]
+fn fio_verifies_its_writes_across_restarts_of_nodes_and_frontends() {
+    let (cluster, _) = start_cluster();
+    let attach = cluster.start_host_attach("attach", "node2");
+    let uris =
+        [("tcp", cluster.get_tcp_uri("node1", "tcp")), ("attached", attach.get_uri("attached"))];
+    uris.iter().for_each(|(name, _)| cluster.create_volume(name, "64MiB", &[]));
+    let options = "--name=verify --ioengine=nbd --rw=randwrite --bsrange=512-128k --iodepth=16 \
+        --size=16M --verify=crc32c --verify_fatal=1 --verify_backlog=64 --verify_state_save=0 \
+        --time_based --runtime=8";
+    let mut jobs = Vec::new();
+    for (name, uri) in uris.into_iter().chain([("disk", cluster.get_uri("node1", "disk"))]) {
+        let mut fio = Command::new("fio");
+        jobs.push(
+            cluster.spawn(name, fio.args(options.split_whitespace()).arg(format!("--uri={uri}"))),
+        );
+        wait_until("fio writes", || !cluster.show_volume(name)["writer"].is_null());
+    }
+    while jobs.iter_mut().any(|job| job.is_running()) {
+        cluster.run(&["reload", "--force", &attach.process.get_pid().to_string()]);
+        cluster.control_nodes("restart", &["node1"]);
+    }
+    jobs.iter_mut().for_each(|job| assert_contains(&job.wait_for_success(), "READ: bw="));
+}
+
+#[test]
+fn a_reload_needs_a_change_a_valid_config_and_a_majority() {
+    let (cluster, node) = start_cluster();
+    let mut client = RawClient::open(&node, Transport::Unix, "disk");
+    let (pid, path) = (get_pid(&cluster), cluster.get_config_path());
+    assert_contains(&cluster.run(&["reload", &pid]), "unchanged");
+    assert_contains(
+        &cluster.run_failing(&["reload", &pid, "--binary", "/bin/true"]),
+        "cannot continue",
+    );
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("unknown = 1\n{text}")).unwrap();
+    assert_contains(&cluster.run_failing(&["reload", &pid]), "invalid config");
+    fs::write(&path, format!("# Changed.\n{text}")).unwrap();
+    cluster.wait_until_healthy("disk");
+    assert_eq!(cluster.run(&["reload", &pid]), "restarted\n");
+    client.write_block(0, 1);
+
+    fs::write(&path, text).unwrap();
+    cluster.wait_until_healthy("disk");
+    cluster.control_nodes("kill", &["node3"]);
+    assert_contains(&cluster.run_failing(&["reload", &pid]), "ok-to-stop");
+    assert_eq!(client.read_block(0), 1);
+}
+
+#[test]
+fn a_request_without_a_majority_cancels_the_restart() {
+    let (cluster, node) = start_cluster();
+    let mut client = RawClient::open(&node, Transport::Unix, "disk");
+    client.write_block(0, 1);
+    cluster.control_nodes("kill", &["node2", "node3"]);
+    client.send_bytes(&encode_write(0, 2, 4096));
+    run_failing_command(&mut cluster.build_dev_command(&["node", "restart", "node1"]));
+    // The majority now needs the reopened disk of node1.
+    cluster.control_nodes("start", &["node2"]);
+    assert_eq!(client.receive_bytes(16)[4..8], [0; 4]);
+    assert_eq!(client.read_block(0), 2);
+}
+
+#[test]
+fn a_kill_after_execve_loses_no_write() {
+    let (cluster, node) = start_cluster();
+    let mut client = RawClient::open(&node, Transport::Unix, "disk");
+    client.write_block(0, 7);
+    let (path, binary) = (cluster.get_directory().join("killed"), env!("CARGO_BIN_EXE_qvol"));
+    let script = format!(
+        "#!/bin/sh\ncase \"$*\" in *--check-restart*) exec {binary} \"$@\";; esac\nkill -9 $$\n"
+    );
+    fs::write(&path, script).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+    let error =
+        cluster.run_failing(&["reload", &get_pid(&cluster), "--binary", path.to_str().unwrap()]);
+    assert_contains(&error, "did not report its restart");
+    client.wait_until_closed();
+    cluster.control_nodes("kill", &["node1"]);
+    cluster.control_nodes("start", &["node1"]);
+    run_qemu_io(&cluster.get_uri("node1", "disk"), &["read -P 7 0 4k", "write 0 4k"]);
+}

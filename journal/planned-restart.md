@@ -1,0 +1,35 @@
+# The planned restart
+
+A restart dropped every NBD connection. QEMU waited about 1 s, and fio and guests of libvirt 9.0 failed. A second process beside the first
+is refused as a duplicate, so the process calls `execve` on itself and passes the sockets.
+
+## The session continues
+
+| Option | Result |
+|---|---|
+| A new session that claims the role again | Needs a config change for each volume. A TCP writer's number is then below the floor, so the late-write rule closes it |
+| Pass the requests in flight too | The whole request queue becomes a format that two releases must read |
+| Keep the session's id and counters, at a moment without requests | Chosen. The controller sees a pause and a new link, so no rule changes |
+
+## The disks close before the requests drain
+
+The first plan finished the requests and then stopped the shards. Guests would then wait for the marker's sync, for the disk's last I/O and for the
+release of the caches, none of which has a bound. Now the shards stop while the guests are served by the other two replicas. Only this order was built and measured.
+Its cost: a cancelled restart must reopen the disks, and a volume that needs this host for its majority waits for about 2 s until the cancellation.
+`ok-to-stop` excludes that, unless the restart is forced. A stopped shard keeps its slot, or its replicas would count as absent.
+
+## Slow connections drain first
+
+A guest under a rate limit can have a backlog of hundreds of milliseconds. If all connections paused at once, the others would wait for it, or the
+host could never restart. So a connection with a request older than 25 ms pauses alone, and the rest pause once it is idle, for at most 40 ms at a time.
+
+## Threads in disk I/O
+
+`execve` waits for every other thread, with the sockets open and `socket-closer` gone. So the restart also waits until no thread is in state `D`, and
+otherwise exits as on SIGTERM. A disk that starts to hang after that check still blocks the `execve`.
+
+## Growing a running guest's disk is still open
+
+QEMU's `block/nbd.c` learns a size only in a handshake, and `nbd_co_truncate` refuses anything larger. It reconnects only at its next request, and without
+`reconnect-delay` that request fails. The server cannot see that option, so it may not close a guest's connection on a resize by itself. The step has
+to run where the domain's XML is: check for `<reconnect>`, ask the holder's frontend to close the connection, cause one read, and call `blockresize`.

@@ -28,8 +28,8 @@ host could never restart. So a connection with a request older than 25 ms pauses
 `execve` waits for every other thread, with the sockets open and `socket-closer` gone. So the restart also waits until no thread is in state `D`, and
 otherwise exits as on SIGTERM. A disk that starts to hang after that check still blocks the `execve`.
 
-## Growing a running guest's disk is still open
+## Growing a running guest's disk
 
 QEMU's `block/nbd.c` learns a size only in a handshake, and `nbd_co_truncate` refuses anything larger. It reconnects only at its next request, and without
-`reconnect-delay` that request fails. The server cannot see that option, so it may not close a guest's connection on a resize by itself. The step has
-to run where the domain's XML is: check for `<reconnect>`, ask the holder's frontend to close the connection, cause one read, and call `blockresize`.
+`reconnect-delay` that request fails. The server cannot see that option, so it may not close a guest's connection on a resize by itself. So `volume resize --domain`
+checks the domain's XML for `<reconnect>`, asks the guest's frontend to close the connection, causes one read, and calls `blockresize`.

@@ -59,6 +59,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(plan_abandonment, abandon_volume))
         .routes(routes!(resize_volume))
         .routes(routes!(start_move, abort_move))
+        .routes(routes!(reconnect_guest))
         .routes(routes!(hand_over_volume))
         .routes(routes!(plan_migration))
         .routes(routes!(set_limits))
@@ -439,6 +440,24 @@ async fn start_move(
         return Ok(());
     }
     service.call_controller(volume, "move", VolumeCall::Move { from, to }).await
+}
+
+/// Closes a guest's connection, so that it learns the volume's size. It must be able to reconnect.
+#[utoipa::path(post, path = "/v1/volumes/{name}/reconnect", params(Name, IdQuery), request_body = ReconnectRequest, responses((status = OK, description = "Success")))]
+async fn reconnect_guest(
+    State(service): Shared,
+    Selected(selector): Selected,
+    Body(request): Body<ReconnectRequest>,
+) -> ApiResult<()> {
+    let name = request.guest.parse().map_err(|message| ApiError {
+        kind: ErrorKind::Invalid,
+        message,
+        outcome: None,
+    })?;
+    let (_, volume) = service.cluster.select_volume(&selector).await?;
+    service
+        .call_controller(volume, "reconnect the guest of", VolumeCall::ReconnectGuest(name))
+        .await
 }
 
 /// Abandons the membership change in progress.

@@ -125,6 +125,15 @@ impl Client {
         self.send(Method::PUT, &format_volume_path(selector, "/move")?, Some(request))
     }
 
+    pub fn reconnect_guest(&self, export: &GuestExport) -> ApiResult<()> {
+        let request = crate::ReconnectRequest { guest: export.guest.to_string() };
+        self.send(
+            Method::POST,
+            &format_volume_path(&export.to_selector(), "/reconnect")?,
+            Some(request),
+        )
+    }
+
     pub fn abort_move(&self, selector: &VolumeSelector) -> ApiResult<()> {
         self.send(Method::DELETE, &format_volume_path(selector, "/move")?, None::<()>)
     }

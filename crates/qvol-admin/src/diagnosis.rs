@@ -54,6 +54,7 @@ pub fn build_status(
         names::add_deletion_advice(&mut volume_problems, surveyed, &recovered_names);
         mixed_versions::advise_upgrade(survey, surveyed, &mut volume_problems);
         problems.extend(volume_problems);
+        problems.extend(writer_reports::diagnose_guest_node(volume, &hosts));
     }
     problems.extend(survey.answers.values().flat_map(diagnose_node));
     problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));
@@ -100,7 +101,7 @@ impl Problem {
         let severity = match kind {
             VolumeUnavailable | VolumeUnknown | DataCorrupt | RequestStalled | ReplicaDiverged
             | VolumeFull | StateLost | InvariantViolated | NameConflict | DuplicateNode
-            | IncompatibleVersion => Severity::Critical,
+            | IncompatibleVersion | GuestNodeDown => Severity::Critical,
             HostUnreachable | PathFailing | HostSlow | HostFull | DiskCopied | MarkerUnwritable
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | ImportBlocked

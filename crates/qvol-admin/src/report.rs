@@ -322,6 +322,7 @@ pub enum ProblemKind {
     VolumeFull,
     DataCorrupt,
     RequestStalled,
+    GuestNodeDown,
     ReplicaDiverged,
     StateLost,
     InvariantViolated,
@@ -425,6 +426,13 @@ pub struct MoveRequest {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct HandoverRequest {}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReconnectRequest {
+    /// The `ID[+N]` at the end of the guest's export name.
+    pub guest: String,
+}
 
 /// The hosts that a call to several hosts did and did not take effect on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -29,6 +29,18 @@ pub fn list_migration_blockers(writer: &WriterState) -> impl Iterator<Item = &Cl
         .filter(move |it| name.as_ref().is_some_and(|name| it.client.has_name(name)))
 }
 
+/// The volume may be healthy, but its guest reaches it only through that node.
+pub fn diagnose_guest_node(volume: &VolumeReport, hosts: &[HostReport]) -> Option<Problem> {
+    let (name, node) = (&volume.name, volume.writer.as_ref()?);
+    let is_down = hosts.iter().any(|it| it.name == *node && it.state == HostState::Unreachable);
+    (is_down && volume.guest_id.is_some() && volume.writing_clients.iter().any(|it| it.contains('@'))).then(|| Problem::new(
+        ProblemKind::GuestNodeDown,
+        format!("volume {name}"),
+        format!("its guest has no I/O, because its node {node} is down"),
+        format!("start the node on {node} or, if the guest is gone too, run `qvol volume handover {name}` and start it elsewhere"),
+    ))
+}
+
 pub fn diagnose_writer(volume: &VolumeReport) -> Vec<Problem> {
     let name = &volume.name;
     let mut problems = Vec::new();

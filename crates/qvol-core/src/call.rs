@@ -144,6 +144,9 @@ pub enum VolumeCall {
     AbortMove,
     /// Returns [`Reply::Outcome`] or, if another command deleted the volume, [`CallError::Deleted`].
     Command(Command),
+    /// Has the frontend close this guest's connection, so that its next handshake learns the size.
+    /// It does not wait for that, and the request can be lost.
+    ReconnectGuest(crate::GuestName),
 }
 
 impl VolumeCall {

@@ -150,6 +150,7 @@ impl Message {
                 ControllerMessage::Status(_)
                 | ControllerMessage::Numbered { .. }
                 | ControllerMessage::Refused { .. }
+                | ControllerMessage::Reconnect { .. }
                 | ControllerMessage::CheckClients { .. },
             ) => Channel::Control,
             Self::ToReplica(..)

@@ -133,6 +133,10 @@ pub enum ControllerMessage {
         connection: ConnectionNumber,
         refusal: Refusal,
     },
+    /// Close this connection of a guest, on an operator's word that the guest reconnects.
+    Reconnect {
+        connection: ConnectionNumber,
+    },
     /// Asks whether recorded clients have ended. The session need not exist any more.
     CheckClients {
         /// On the controller's clock.

@@ -30,7 +30,7 @@ pub enum CloseReason {
     Disconnected,
     #[error("the client did not finish the handshake within {CLIENT_TIMEOUT_SECONDS} s")]
     Timeout,
-    #[error("its write may be a late one, so the client must reconnect")]
+    #[error("its write may be a late one, or the volume has grown, so the client must reconnect")]
     LateWrite,
     #[error(
         "its write may be a late one, because another connection has written since its handshake; \

@@ -14,6 +14,8 @@ pub struct DomainDisk {
     pub is_read_only: bool,
     pub is_tcp: bool,
     pub has_reconnect: bool,
+    /// The disk's name in the guest, such as `vda`, and the source's `index`. Only a running domain has that.
+    pub target: Option<(String, u32)>,
 }
 
 pub struct Domain {
@@ -37,6 +39,9 @@ fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, Range<usize>)> 
         is_read_only: find_child(disk, "readonly").is_some()
             || disk.attribute("device") == Some("cdrom")
             || source.ancestors().any(|ancestor| ancestor.has_tag_name("backingStore")),
+        target: find_child(disk, "target").and_then(|target| {
+            Some((target.attribute("dev")?.into(), source.attribute("index")?.parse().ok()?))
+        }),
         is_tcp: transport != Some("unix"),
         has_reconnect: find_child(source, "reconnect")
             .is_some_and(|it| it.attribute("delay").is_some_and(|delay| delay != "0")),

@@ -48,7 +48,7 @@ fn declare_migrations(
     mut domain: Domain,
     disks: &[DomainDisk],
 ) -> anyhow::Result<()> {
-    for DomainDisk { export, is_read_only, is_tcp, has_reconnect } in disks {
+    for DomainDisk { export, is_read_only, is_tcp, has_reconnect, .. } in disks {
         let selector = export.to_selector();
         // Guests share a volume until it has a guest ID, which a declaration would give it.
         if *is_read_only && client.get_version(&selector)?.guest_id != Some(export.guest.id.clone())

@@ -1,6 +1,8 @@
 """A Linux guest on two libvirt hosts with the packaged hook. Nobody declares anything, and the store is down."""
 
+import os
 import re
+import shlex
 import time
 
 from harness.dev_cluster import DevCluster
@@ -234,3 +236,22 @@ def other_domains_need_no_qvol(version):
     second.run_virsh(format_migration(first, "--live --unsafe", "other"))
     first.wait_for_progress("other")
     first.run_virsh("destroy other")
+
+
+@register_case(timeout=300, core_count=3)
+def running_disk_grows():
+    """The guest writes `disk`, and leaves `data` idle."""
+    site = Site("11.3")
+    host, _ = site.start_guest()
+    site.cluster.run_cli("dev store restore")
+    path = create_directory() / "virsh"
+    virsh = shlex.join(map(str, host.build_virsh_command("")))
+    path.write_text(f'#!/bin/sh\nexec {virsh} "$@"\n')
+    path.chmod(0o755)
+    environment = os.environ | {"PATH": f"{path.parent}:{os.environ['PATH']}"}
+    for name, target in [("disk", "vda"), ("data", "vdb")]:
+        command = f"volume resize {name} --size 128MiB --domain vm"
+        site.cluster.retry_cli(command, env=environment)
+        info = host.run_virsh(f"domblkinfo vm {target}")
+        check_promise(re.search(r"Capacity: +134217728", info), f"{target} has {info=}")
+    site.verify_disk(host)

@@ -120,6 +120,9 @@ impl PendingCall {
                 membership.advance_move(context, replication, from, to, is_first)
             }
             VolumeCall::AbortMove => Ok(membership.advance_abort(context, replication)),
+            VolumeCall::ReconnectGuest(ref name) => {
+                sessions.reconnect_guest(context, replication.get_group(), name).map(|()| true)
+            }
             VolumeCall::Command(_) => {
                 let outcome = self.command.as_mut()?.advance(context, replication, role, sessions);
                 return Some(outcome.transpose()?.map(Reply::Outcome));

@@ -171,6 +171,22 @@ impl Sessions {
         context.send(next_hop, build_message(group, id, message));
     }
 
+    pub fn reconnect_guest(
+        &self,
+        context: &mut Context,
+        group: &Group,
+        name: &crate::GuestName,
+    ) -> Result<(), crate::CallError> {
+        let mut records = group.get_config().writer.list_unfenced_records();
+        let record =
+            records.find(|it| it.client.get_guest_name() == Some(name)).ok_or_else(|| {
+                crate::CallError::Refused(format!("the guest {name} does not have the volume open"))
+            })?;
+        let message = ControllerMessage::Reconnect { connection: record.connection };
+        self.send_message(context, group, record.session, message);
+        Ok(())
+    }
+
     /// Tells those who may be waiting for a controller.
     pub fn announce_location(&self, context: &mut Context, group: &Group, location: &Location) {
         let writer = group.get_config().writer.get_holder_session().map(|id| id.frontend);

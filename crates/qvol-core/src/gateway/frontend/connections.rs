@@ -221,6 +221,21 @@ impl Connections {
         }
     }
 
+    /// Closes the guest's connection `number`, unless the guest is leaving anyway.
+    pub fn close_guest(
+        &mut self,
+        context: &mut Context,
+        queue: &mut RequestQueue,
+        number: ConnectionNumber,
+    ) {
+        for (&id, it) in &mut self.connections {
+            let is_open = matches!(it.phase, Phase::Open(_)) && !it.is_draining;
+            if is_open && it.identity.number == number && it.identity.client.is_guest() {
+                it.close(context, queue, id);
+            }
+        }
+    }
+
     /// Fails the open connections, and removes and returns those in their handshake.
     pub fn handle_deletion(
         &mut self,

@@ -245,6 +245,9 @@ impl Session {
                     refusal,
                 );
             }
+            ControllerMessage::Reconnect { connection } => {
+                self.connections.close_guest(context, &mut self.queue, connection)
+            }
             ControllerMessage::CheckClients { .. } => {}
             // The delete may have fenced the writer too, whose requests must not fail with EPERM.
             ControllerMessage::Status(SessionStatus { config, .. }) if config.is_deleted => {

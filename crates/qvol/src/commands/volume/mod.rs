@@ -6,6 +6,7 @@ mod disk_options;
 mod limits;
 mod moving;
 mod recover;
+mod resize;
 mod show;
 mod uri;
 mod writer;
@@ -49,13 +50,7 @@ enum VolumeCommand {
     /// Print a volume's NBD URI, QEMU options or libvirt XML
     Uri(uri::UriArgs),
     /// Grow a volume. Clients see the new size when they reconnect
-    Resize {
-        #[command(flatten)]
-        volume: SelectorArgs,
-        /// The new size, such as 20GiB or 20G
-        #[arg(long, value_parser = parse_volume_size)]
-        size: u64,
-    },
+    Resize(resize::ResizeArgs),
     /// Limit a volume's requests or bytes a second, or set its weight. Other values stay
     Set(limits::SetArgs),
     /// Delete a volume and its data
@@ -87,12 +82,7 @@ impl VolumeArgs {
                 output.print_report(&report, show::format_volume)
             }
             VolumeCommand::Uri(arguments) => arguments.run(config, &client, output),
-            VolumeCommand::Resize { volume, size } => {
-                let selector = client.pin_volume(&volume.to_selector())?;
-                client.resize_volume(&selector, size)?;
-                let text = format!("resized {} to {}", volume.name, format_size(size));
-                print_change(&client, output, &selector, text)
-            }
+            VolumeCommand::Resize(arguments) => arguments.run(&client, output),
             VolumeCommand::Set(arguments) => arguments.run(&client, output),
             VolumeCommand::Delete(arguments) => arguments.run(&client, output),
             VolumeCommand::Move(arguments) => arguments.run(&client, output),

@@ -33,3 +33,11 @@ otherwise exits as on SIGTERM. A disk that starts to hang after that check still
 QEMU's `block/nbd.c` learns a size only in a handshake, and `nbd_co_truncate` refuses anything larger. It reconnects only at its next request, and without
 `reconnect-delay` that request fails. The server cannot see that option, so it may not close a guest's connection on a resize by itself. So `volume resize --domain`
 checks the domain's XML for `<reconnect>`, asks the guest's frontend to close the connection, causes one read, and calls `blockresize`.
+
+## Measurements
+
+Four cores of a shared 32-core VM with a load average of 30, with the store up, over a Unix socket. The longest write of fio (4 KiB, depth 4, verified) was 27, 25 and 20 ms
+in three runs of 7 restarts each, and 8 and 10 ms in two runs without. The log shows about 10 ms from the `execve` to the new program's first link.
+
+The 1.0 s after a crash was QEMU's first delay after a refused connection, in a cluster without systemd's socket. With a socket that stays open and a start 100 ms after the kill,
+a guest that reconnects at once had its next write after 212 to 250 ms in 6 kills. `RestartSec` was 250 ms, and is now 100 ms.

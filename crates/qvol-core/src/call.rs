@@ -7,9 +7,9 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CatalogCopy, ClusterPolicy, Command, CommandOutcome, HostStatus, Location, Member, NameQuery,
-    NodeId, ReplicaCommand, ReplicaStatus, ResyncLimits, StoredName, VolumeConfig, VolumeId,
-    VolumeLocation, VolumeSelector, VolumeStatus,
+    CatalogCopy, ChangeExtent, ClusterPolicy, Command, CommandOutcome, HostStatus, Location,
+    Member, NameQuery, NodeId, ReplicaCommand, ReplicaStatus, ResyncLimits, SnapshotId, StoredName,
+    VolumeConfig, VolumeId, VolumeLocation, VolumeSelector, VolumeStatus,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -147,6 +147,9 @@ pub enum VolumeCall {
     /// Has the frontend close this guest's connection, so that its next handshake learns the size.
     /// It does not wait for that, and the request can be lost.
     ReconnectGuest(crate::GuestName),
+    /// Compares `snapshot` with the earlier `base`. Returns [`Reply::Changes`], which covers a non-empty
+    /// prefix of the snapshot's bytes from `offset` on.
+    ListChanges { snapshot: SnapshotId, base: SnapshotId, offset: u64 },
 }
 
 impl VolumeCall {
@@ -186,6 +189,7 @@ pub enum Reply {
     /// Volumes with their names, in id order.
     Deletions(Vec<(VolumeId, String)>),
     Listing(StoredName),
+    Changes(Vec<ChangeExtent>),
 }
 
 /// What one host holds and knows of a volume.

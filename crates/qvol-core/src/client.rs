@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientId, Extent, NodeId, SessionAddress, VolumeId};
+use crate::{ChangeExtent, ClientId, Extent, NodeId, SessionAddress, SnapshotId, VolumeId};
 
 /// Chosen by the caller, and never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -14,7 +14,9 @@ pub struct ConnectionId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OpenedVolume {
     pub volume: VolumeId,
+    /// That of the snapshot, if one was opened.
     pub size_bytes: u64,
+    pub snapshot: Option<SnapshotId>,
 }
 
 /// What the end of a connection says about its client.
@@ -71,6 +73,12 @@ pub enum IoRequest {
         offset: u64,
         length: u64,
     },
+    /// Compares the connection's snapshot with the earlier snapshot `base`.
+    Changes {
+        offset: u64,
+        length: u64,
+        base: SnapshotId,
+    },
 }
 
 impl IoRequest {
@@ -94,6 +102,8 @@ pub enum IoReply {
     Data(Vec<Segment>),
     /// Covers a non-empty prefix of the requested range, in order.
     Extents(Vec<Extent>),
+    /// Covers a non-empty prefix of the requested range, in order.
+    Changes(Vec<ChangeExtent>),
 }
 
 /// Every error is final. A transient condition blocks the request instead.
@@ -110,6 +120,14 @@ pub enum IoError {
     Corrupt,
     #[error("the volume was deleted")]
     Deleted,
+    #[error("the snapshot was deleted")]
+    SnapshotDeleted,
+    #[error("a snapshot is read-only")]
+    ReadOnly,
+    #[error(
+        "a snapshot can be compared only with an earlier one, and only if neither is incomplete"
+    )]
+    NotComparable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -137,4 +155,6 @@ pub enum OpenError {
          did not answer has one; see `qvol volume list`"
     )]
     NotInStore,
+    #[error("the volume has no such snapshot; see `qvol snapshot list`")]
+    UnknownSnapshot,
 }

@@ -86,6 +86,10 @@ define_id!(
     CommandId
 );
 define_id!(
+    /// The [`CommandId`] of the command that created the snapshot.
+    SnapshotId
+);
+define_id!(
     /// Random at each start of a process.
     Incarnation
 );

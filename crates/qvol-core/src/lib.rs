@@ -58,7 +58,7 @@ pub use gateway::DiskRequest;
 pub use gateway::{Event, Gateway, GatewayOptions, RestartToken, Role, frontend::SavedFrontend};
 pub use ids::{
     ClusterId, CohortId, CommandId, ConfigVersion, DiskId, Epoch, Incarnation, LogIndex,
-    MAX_COUNTER, MachineId, NodeId, ReplicaId, SessionId, VolumeId,
+    MAX_COUNTER, MachineId, NodeId, ReplicaId, SessionId, SnapshotId, VolumeId,
 };
 pub use incident::{Incident, IncidentKind};
 pub use layers::{LIVE_CUT, Layers, MAX_CUT_COUNT};
@@ -92,6 +92,9 @@ pub use protocol::replica::{
 pub use protocol::session::{
     ClientStates, ConnectedClient, ControllerMessage, FrontendMessage, ReadKind, SessionAddress,
     SessionReport, SessionStatus, Write,
+};
+pub use protocol::snapshots::{
+    ChangeExtent, MAX_SNAPSHOT_COUNT, Snapshot, SnapshotSelector, SnapshotState, SnapshotUsage,
 };
 pub use protocol::updates::{GatewayUpdate, ShardUpdate};
 pub use protocol::writer::{

@@ -158,6 +158,9 @@ pub struct VolumeStatus {
     pub failed_read_count: u64,
     /// Under this controller. `None` without requests, or a while after the last client has left.
     pub usage: Option<Box<crate::VolumeUsage>>,
+    /// What a complete member has last measured for `config.snapshots`. A new snapshot may be missing.
+    #[serde(default)]
+    pub snapshot_usage: Vec<crate::SnapshotUsage>,
 }
 
 impl VolumeStatus {

@@ -53,3 +53,7 @@ pub(crate) fn get_tick_interval(is_overloaded: bool) -> Duration {
 pub(crate) fn get_lease_duration(failure_timeout: Duration, is_idle: bool) -> Duration {
     failure_timeout + if is_idle { IDLE_LEASE_INTERVAL } else { Duration::ZERO }
 }
+
+/// How often a replica measures its snapshots' sizes, and how often it repeats unchanged ones.
+pub(crate) const SNAPSHOT_USAGE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const SNAPSHOT_USAGE_REPEAT_INTERVAL: Duration = Duration::from_secs(30);

@@ -76,6 +76,7 @@ impl Host {
 fn build_append(epoch: Epoch, index: LogIndex) -> ReplicaRequest {
     let operation = Operation::Zero { first_block: 0, block_count: 1 };
     ReplicaRequest::Append {
+        snapshot_sequence: 0,
         entry: Entry { epoch, index, operation },
         commit_index: 0,
         is_space_short: false,
@@ -128,6 +129,7 @@ fn a_commit_index_that_falls_stops_only_its_volume() {
     check_only_one_volume_stops("has fallen from 1 to 0", |host, config| {
         let build_lease = |commit_index| {
             let lease = Lease {
+                snapshot_sequence: 0,
                 sent_at: <_>::default(),
                 has_progress: true,
                 is_idle: false,

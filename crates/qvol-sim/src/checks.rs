@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use qvol_core::{BlockContent, REPLICA_COUNT, VolumeConfig, VolumeState};
+use qvol_core::{BlockContent, LIVE_CUT, REPLICA_COUNT, Snapshot, VolumeConfig, VolumeState};
 
 use crate::{
     Access, ClientIndex, Outcome, RequestIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, VolumeIndex, World,
@@ -130,20 +130,26 @@ impl World {
             })
         });
         assert!(is_complete, "a voter of volume{volume} is not complete through {commit_index}");
+        self.wait_for_final_layers(volume);
         for region in self.list_regions(volume) {
-            self.check_region_is_identical(volume, &config, region);
+            self.check_region_is_identical(volume, &config, region, None);
         }
+        self.check_snapshots(volume);
     }
 
-    fn check_region_is_identical(
+    pub(crate) fn check_region_is_identical(
         &mut self,
         volume: VolumeIndex,
         config: &VolumeConfig,
         region: Range<u64>,
+        snapshot: Option<&Snapshot>,
     ) {
-        let blocks = self.inspect_range(config.voters[0], region.clone());
+        let (cut, size_bytes) =
+            snapshot.map_or((LIVE_CUT, config.size_bytes), |it| (it.cut, it.size_bytes));
+        let blocks = self.inspect_range_at(config.voters[0], region.clone(), cut);
         for voter in &config.voters[1..] {
-            for (expected, actual) in blocks.iter().zip(self.inspect_range(*voter, region.clone()))
+            for (expected, actual) in
+                blocks.iter().zip(self.inspect_range_at(*voter, region.clone(), cut))
             {
                 assert_eq!(*expected, actual, "the replicas of volume{volume} differ");
             }
@@ -162,9 +168,13 @@ impl World {
                 }
             }
         }
-        let sectors = get_sectors(&region, config.size_bytes / SECTOR_SIZE);
+        let sectors = get_sectors(&region, size_bytes / SECTOR_SIZE);
         let expected = stored.into_iter().take(sectors.clone().count()).map(Some).collect();
-        let client = self.add_pinned_client(self.get_controller(volume), volume);
+        let node = self.get_controller(volume);
+        let client = match snapshot {
+            Some(snapshot) => self.add_snapshot_client(node, volume, snapshot),
+            None => self.add_pinned_client(node, volume),
+        };
         let request = self.check_success(client, Access::Read, sectors);
         self.remove_client(client);
         assert_eq!(self.get_request(request).outcome, Some(Outcome::Read(expected)));

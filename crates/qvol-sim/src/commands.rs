@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use qvol_core::{
     Call, CommandAction, CommandId, CommandOutcome, DeleteCondition, HostCall, ReplicaAction,
-    ReplicaId, ReplicaVersion, VolumeCall, VolumeId,
+    ReplicaId, ReplicaVersion, SnapshotId, VolumeCall, VolumeId,
 };
 
 use crate::history::Tick;
@@ -17,6 +17,9 @@ pub(crate) enum CommandKind {
     /// A declaration or its cancellation.
     Migration,
     Delete(DeleteCondition),
+    CreateSnapshot,
+    DeleteSnapshot(SnapshotId),
+    Revert(SnapshotId),
     Recover {
         source: ReplicaId,
         new_volume: VolumeId,
@@ -58,6 +61,11 @@ fn parse_call(call: &Call) -> Option<(CommandId, VolumeId, Option<CommandKind>)>
         Call::Volume(location, VolumeCall::Command(command)) => {
             let kind = match command.action.clone() {
                 CommandAction::Delete(condition) => Some(CommandKind::Delete(condition)),
+                CommandAction::CreateSnapshot { .. } => Some(CommandKind::CreateSnapshot),
+                CommandAction::DeleteSnapshot(id) => Some(CommandKind::DeleteSnapshot(id)),
+                CommandAction::RevertToSnapshot { snapshot, .. } => {
+                    Some(CommandKind::Revert(snapshot))
+                }
                 CommandAction::FenceWriter => Some(CommandKind::FenceWriter),
                 CommandAction::Handover { .. } => Some(CommandKind::Handover),
                 CommandAction::Migrate { .. } | CommandAction::CancelMigration => {
@@ -129,6 +137,10 @@ impl CommandLog {
     /// Returns the commands to `volume` that were not reported as failed.
     pub fn list_effective(&self, volume: VolumeId) -> impl Iterator<Item = &IssuedCommand> {
         self.list_all().filter(move |command| command.volume == volume && command.may_be_applied())
+    }
+
+    pub fn find_creation(&self, snapshot: SnapshotId) -> &IssuedCommand {
+        &self.commands[&CommandId(snapshot.0)]
     }
 
     /// Returns the recover command that makes `volume`, and its source.

@@ -2,7 +2,10 @@
 
 use std::{ops::Range, time::Duration};
 
-use qvol_core::{ConnectionId, IoError, IoReply, IoRequest, Refusal, Segment, VolumeId};
+use qvol_core::{
+    ConnectionId, IoError, IoReply, IoRequest, Refusal, Segment, SnapshotId, SnapshotSelector,
+    VolumeId,
+};
 
 use crate::{
     ClientIdentity, ClientIndex, NodeIndex, SECTOR_SIZE, SECTORS_PER_BLOCK, Value,
@@ -52,6 +55,8 @@ pub enum Outcome {
 pub struct Request {
     pub volume: VolumeId,
     pub client: ClientIndex,
+    /// `None` for the live volume.
+    pub snapshot: Option<SnapshotId>,
     pub access: Access,
     pub sectors: Range<u64>,
     /// What a write stores.
@@ -108,6 +113,8 @@ impl Request {
 
 pub(crate) struct ClientRecord {
     pub identity: ClientIdentity,
+    /// With its id.
+    pub snapshot: Option<SnapshotSelector>,
     pub exited_at: Tick,
     /// The guest that migrates to this client.
     pub source: Option<ClientIndex>,
@@ -147,6 +154,7 @@ impl History {
     pub fn add_client(&mut self, identity: ClientIdentity) -> ClientIndex {
         self.clients.push(ClientRecord {
             identity,
+            snapshot: None,
             exited_at: Tick::MAX,
             source: None,
             refusals: Vec::new(),
@@ -160,6 +168,10 @@ impl History {
 
     pub fn record_exit(&mut self, client: ClientIndex) {
         self.clients[client].exited_at = self.advance_tick().min(self.clients[client].exited_at);
+    }
+
+    pub fn record_snapshot(&mut self, client: ClientIndex, snapshot: SnapshotSelector) {
+        self.clients[client].snapshot = Some(snapshot);
     }
 
     pub fn record_source(&mut self, client: ClientIndex, source: ClientIndex) {
@@ -224,6 +236,7 @@ impl History {
         self.requests.push(Request {
             volume,
             client,
+            snapshot: self.clients[client].snapshot.as_ref().and_then(|it| it.id),
             access,
             sectors,
             value,

@@ -12,10 +12,8 @@ impl World {
     /// Panics unless each volume is linearizable, and each command did what its outcome says.
     pub fn check_history(&self) {
         for volume in self.list_volumes() {
-            let (id, writes) = (self.get_volume(volume).id, self.list_writes(volume));
-            if let Err(reason) = self.history.check_linearizability(id, &writes) {
-                panic!("volume{volume} is not linearizable: {reason}");
-            }
+            self.check_timelines(volume);
+            let id = self.get_volume(volume).id;
             if let Err(reason) = Fencing::new(&self.history, id).check_guests() {
                 panic!("volume{volume}: {reason}");
             }
@@ -24,12 +22,15 @@ impl World {
     }
 
     /// Returns the volume's writes. A recovered volume starts with every acknowledged write that its
-    /// source stored, unless the source is in doubt, and with any of the others.
-    fn list_writes(&self, volume: VolumeIndex) -> Vec<BoundedWrite<'_>> {
+    /// source stored, unless the source is in doubt or a revert may have undone it, and with any of the others.
+    pub(crate) fn list_writes(&self, volume: VolumeIndex) -> Vec<BoundedWrite<'_>> {
         let mut writes =
             Fencing::new(&self.history, self.get_volume(volume).id).list_bounded_writes();
         if let Some(origin) = self.get_volume(volume).origin {
-            let is_source_intact = !self.ledger.get_doubts().contains_key(&origin.source);
+            let mut commands =
+                self.history.commands.list_effective(self.get_volume(origin.volume).id);
+            let is_source_intact = !self.ledger.get_doubts().contains_key(&origin.source)
+                && !commands.any(|command| matches!(command.kind, CommandKind::Revert(_)));
             let inherited = self.list_writes(origin.volume).into_iter();
             let inherited = inherited.filter(|write| write.request.ticks.start < origin.tick);
             writes.extend(inherited.map(|BoundedWrite { request, deadline, is_certain }| {

@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use qvol_core::{
     Call, Channel, ClientCheck, ClientId, ClientState, CloseKind, ConnectionId, Endpoint, Gateway,
-    IoRequest, Message, NodeId, Part, Slot, VolumeSelector, paths::PathFault,
+    IoRequest, Message, NodeId, Part, Peer, Slot, SnapshotSelector, VolumeSelector,
+    paths::PathFault,
 };
 
 #[derive(Debug)]
@@ -19,6 +20,7 @@ pub(crate) enum Input {
     LinkDown(NodeId, Channel),
     /// With the `TAG` of a plain name.
     Open(ConnectionId, VolumeSelector, ClientId, Option<String>),
+    OpenSnapshot(ConnectionId, VolumeSelector, SnapshotSelector, Peer),
     Request(ConnectionId, u64, IoRequest),
     Close(ConnectionId, CloseKind),
     ConfirmSocket(ConnectionId),
@@ -46,6 +48,9 @@ impl Input {
             }
             Self::Open(connection, selector, client, tag) => {
                 gateway.open_connection(connection, selector, client, tag)
+            }
+            Self::OpenSnapshot(connection, selector, snapshot, peer) => {
+                gateway.open_snapshot(connection, selector, snapshot, peer)
             }
             Self::Request(connection, cookie, request) => {
                 gateway.submit_request(connection, cookie, request)

@@ -14,6 +14,7 @@ use qvol_core::{
 use crate::{
     NodeIndex, SECTORS_PER_BLOCK,
     disk::{Observation, ReplicaRecord},
+    history::Tick,
     pattern::{Value, decode_sectors},
 };
 
@@ -33,6 +34,8 @@ struct VolumeLedger {
     committed_version: ConfigVersion,
     entries: BTreeMap<(LogIndex, Epoch), EntryState>,
     applied: BTreeMap<LogIndex, Epoch>,
+    /// The dead ranges of the committed configs.
+    reverted_indexes: BTreeSet<(LogIndex, LogIndex)>,
     /// The entries that hold data of each write.
     entries_by_value: BTreeMap<Value, Vec<(LogIndex, Epoch)>>,
 }
@@ -104,7 +107,8 @@ pub(crate) struct Ledger {
     deleted_replicas: BTreeSet<ReplicaId>,
     /// The volumes whose first replica has returned to the volume that it was recovered from.
     undone_recoveries: BTreeSet<VolumeId>,
-    committed_commands: BTreeSet<CommandId>,
+    /// With the time at which each was first in a committed config.
+    committed_commands: BTreeMap<CommandId, Tick>,
     replica_hosts: BTreeMap<ReplicaId, NodeIndex>,
     /// The first condition other than intact that each replica has had.
     doubts: BTreeMap<ReplicaId, ReplicaCondition>,
@@ -118,7 +122,13 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn record(&mut self, host: NodeIndex, replica: ReplicaId, observation: Observation) {
+    pub fn record(
+        &mut self,
+        host: NodeIndex,
+        replica: ReplicaId,
+        observation: Observation,
+        tick: Tick,
+    ) {
         if let Observation::RecordSaved(record) = &observation {
             let origin = record.config.as_ref().and_then(|config| config.recovered_from);
             let old = self.records.insert(replica, record.clone());
@@ -156,7 +166,13 @@ impl Ledger {
                 });
                 if is_committed {
                     ledger.committed_version = ledger.committed_version.max(config.version);
-                    self.committed_commands.extend(config.last_command.map(|command| command.id));
+                    if let Some(command) = config.last_command {
+                        self.committed_commands.entry(command.id).or_insert(tick);
+                    }
+                    let dead_ranges = config.snapshots.dead_ranges.iter();
+                    ledger
+                        .reverted_indexes
+                        .extend(dead_ranges.map(|range| (range.start, range.end)));
                 }
             }
             Observation::Deleted(record) => {
@@ -207,7 +223,32 @@ impl Ledger {
     }
 
     pub fn is_committed(&self, command: CommandId) -> bool {
-        self.committed_commands.contains(&command)
+        self.committed_commands.contains_key(&command)
+    }
+
+    pub fn find_commit_tick(&self, command: CommandId) -> Option<Tick> {
+        self.committed_commands.get(&command).copied()
+    }
+
+    /// Returns the index of the last applied write to each of `blocks` through `cut`, or 0. It skips
+    /// the writes that a revert has undone.
+    pub fn list_versions(
+        &self,
+        volume: VolumeId,
+        blocks: Range<u64>,
+        cut: LogIndex,
+    ) -> Vec<LogIndex> {
+        let ledger = &self.volumes[&volume];
+        let mut versions = vec![0; blocks.clone().count()];
+        for (&index, &epoch) in ledger.applied.range(..=cut) {
+            if !ledger.reverted_indexes.iter().any(|&(start, end)| (start..end).contains(&index)) {
+                let written = &ledger.entries[&(index, epoch)].blocks;
+                for block in written.start.max(blocks.start)..written.end.min(blocks.end) {
+                    versions[(block - blocks.start) as usize] = index;
+                }
+            }
+        }
+        versions
     }
 
     /// Whether `replica` has stored the committed entry in which the write `value` changed `block`.

@@ -20,7 +20,9 @@ mod pattern;
 mod queue;
 mod random;
 mod seeds;
+mod snapshot_checks;
 mod swarm;
+mod timelines;
 mod workload;
 mod world;
 

@@ -6,13 +6,8 @@
 use std::collections::BTreeMap;
 
 use qvol_check::history::{self, Action, INITIAL_VALUE, Operation};
-use qvol_core::VolumeId;
 
-use crate::{
-    Outcome, Request,
-    fencing::BoundedWrite,
-    history::{History, Tick},
-};
+use crate::{Outcome, Request, fencing::BoundedWrite, history::Tick};
 
 /// Stands for a zeroing, with its start added.
 const FIRST_ZEROING_VALUE: u64 = 1 << 32;
@@ -74,42 +69,40 @@ fn build_operation(request: &Request, sector: u64, action: Action, end: Tick) ->
     Operation { client, volume: 0, block: sector, action, start: request.ticks.start, end }
 }
 
-impl History {
-    pub fn check_linearizability(
-        &self,
-        volume: VolumeId,
-        writes: &[BoundedWrite],
-    ) -> Result<(), String> {
-        let mut sectors: BTreeMap<_, Vec<Operation>> = BTreeMap::new();
-        for read in self.requests.iter().filter(|read| read.volume == volume) {
-            let Some(Outcome::Read(values)) = &read.outcome else { continue };
-            for (value, sector) in values.iter().zip(read.sectors.start..) {
-                let action = value.map(|value| Action::Read(value.into()));
-                let operation =
-                    action.map(|action| build_operation(read, sector, action, read.ticks.end));
-                sectors.entry(sector).or_default().extend(operation);
-            }
+/// Checks the successful reads among `requests` against `writes`.
+pub(crate) fn check_requests<'a>(
+    requests: impl IntoIterator<Item = &'a Request>,
+    writes: &[BoundedWrite],
+) -> Result<(), String> {
+    let mut sectors: BTreeMap<_, Vec<Operation>> = BTreeMap::new();
+    for read in requests {
+        let Some(Outcome::Read(values)) = &read.outcome else { continue };
+        for (value, sector) in values.iter().zip(read.sectors.start..) {
+            let action = value.map(|value| Action::Read(value.into()));
+            let operation =
+                action.map(|action| build_operation(read, sector, action, read.ticks.end));
+            sectors.entry(sector).or_default().extend(operation);
         }
-        for &BoundedWrite { request: write, deadline, is_certain } in writes {
-            let value = if write.value == 0 {
-                FIRST_ZEROING_VALUE + write.ticks.start
-            } else {
-                write.value.into()
-            };
-            let action = match (is_certain, write.ticks.start < deadline) {
-                (true, true) => Action::Write(value),
-                (false, true) => Action::IndeterminateWrite(value),
-                (true, false) => {
-                    return Err(format!("{write:?} succeeded after its writer was displaced"));
-                }
-                (false, false) => continue,
-            };
-            for (sector, operations) in sectors.range_mut(write.sectors.clone()) {
-                operations.push(build_operation(write, *sector, action, deadline));
-            }
-        }
-        sectors.into_values().try_for_each(check_sector)
     }
+    for &BoundedWrite { request: write, deadline, is_certain } in writes {
+        let value = if write.value == 0 {
+            FIRST_ZEROING_VALUE + write.ticks.start
+        } else {
+            write.value.into()
+        };
+        let action = match (is_certain, write.ticks.start < deadline) {
+            (true, true) => Action::Write(value),
+            (false, true) => Action::IndeterminateWrite(value),
+            (true, false) => {
+                return Err(format!("{write:?} succeeded after its writer was displaced"));
+            }
+            (false, false) => continue,
+        };
+        for (sector, operations) in sectors.range_mut(write.sectors.clone()) {
+            operations.push(build_operation(write, *sector, action, deadline));
+        }
+    }
+    sectors.into_values().try_for_each(check_sector)
 }
 
 #[cfg(test)]

@@ -45,6 +45,17 @@ fn seeds_pass_with_requests_that_wait_for_a_rate_limit() {
 }
 
 #[test]
+fn seeds_pass_with_snapshots() {
+    let summaries = check_plans(&Vec::from_iter(0..FIXED_SEED_COUNT / 4), Plan::with_snapshots);
+    let get_mean = |get_field: fn(&Summary) -> u64| {
+        summaries.iter().map(get_field).sum::<u64>() as f64 / summaries.len() as f64
+    };
+    assert!(get_mean(|summary| summary.snapshot_count) > 3.0);
+    assert!(get_mean(|summary| summary.revert_count) > 1.0);
+    assert!(get_mean(|summary| summary.snapshot_read_count) > 100.0);
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds: Vec<u64> =

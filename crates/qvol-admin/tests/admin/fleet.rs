@@ -104,6 +104,7 @@ impl Fleet {
         let config = Arc::new(config);
         self.volumes.insert(name.into(), VolumeLocation::from(&*config));
         self.get_host(hosts[0]).volumes.push(VolumeStatus {
+            snapshot_usage: Vec::new(),
             config: config.clone(),
             state: VolumeState::Healthy,
             state_age: Duration::from_secs(90),

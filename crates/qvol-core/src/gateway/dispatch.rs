@@ -122,7 +122,7 @@ impl Gateway {
 
     fn handle_volume_call(&mut self, from: NodeId, token: u64, volume: VolumeId, call: VolumeCall) {
         if let Some(controller) = self.controllers.get_mut(&volume) {
-            controller.handle_call(&self.context, from, token, call);
+            controller.handle_call(&mut self.context, from, token, call);
             self.dirty_controllers.insert(volume);
         } else {
             self.send_location(from, volume);

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use super::Gateway;
 use crate::{
     CallError, CloseKind, ConnectionId, Event, NameAnswer, NodeId, NumberedConnection, OpenError,
-    Reply, SearchResult, StoredName, VolumeId, VolumeSelector,
+    Reply, SearchResult, SnapshotSelector, StoredName, VolumeId, VolumeSelector,
     gateway::resolution::{QueryBudget, Resolution, ResolutionResult},
 };
 
@@ -34,6 +34,7 @@ struct Lookup {
 struct Handshake {
     selector: VolumeSelector,
     identity: NumberedConnection,
+    snapshot: Option<SnapshotSelector>,
     /// The volume under which the frontend has the connection.
     volume: Option<VolumeId>,
     /// `None` while the connection waits for a lookup.
@@ -54,9 +55,10 @@ impl Lookups {
         id: ConnectionId,
         selector: VolumeSelector,
         identity: NumberedConnection,
+        snapshot: Option<SnapshotSelector>,
     ) {
         self.handshakes
-            .insert(id, Handshake { selector, identity, volume: None, recheck_at: None });
+            .insert(id, Handshake { selector, identity, snapshot, volume: None, recheck_at: None });
     }
 
     pub fn remove_connection(&mut self, id: ConnectionId) {
@@ -162,6 +164,7 @@ impl Gateway {
                 let result = result.map_err(|error| match error {
                     OpenError::UnknownVolume
                     | OpenError::UnknownVolumeId
+                    | OpenError::UnknownSnapshot
                     | OpenError::NotInStore => CallError::NotFound,
                     OpenError::DeletedVolume => CallError::Deleted,
                     OpenError::Undetermined => CallError::Busy(error.to_string()),
@@ -192,6 +195,7 @@ impl Gateway {
                     context,
                     connection,
                     handshake.identity.clone(),
+                    handshake.snapshot.clone(),
                     config,
                 );
             }

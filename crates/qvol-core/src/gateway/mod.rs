@@ -37,10 +37,11 @@ use self::{
     shard_calls::ShardCalls, standalone_controllers::PublishedStatuses, timers::Timers,
 };
 use crate::{
-    CallResult, CatalogCopy, CertificateExpiry, Channel, ClientCheck, ClientId, CloseKind,
-    ClosedListener, ConnectionId, ConnectionNumber, Endpoint, HostInfo, Incident, IoError, IoReply,
-    IoRequest, MachineId, Message, NodeId, NumberedConnection, OpenError, OpenedVolume, Part,
-    Refusal, Settings, Slot, VolumeId, VolumeSelector, Weight,
+    CallResult, CatalogCopy, CertificateExpiry, Channel, ClientCheck, ClientId, ClientName,
+    CloseKind, ClosedListener, ConnectionId, ConnectionNumber, Endpoint, HostInfo, Incident,
+    IoError, IoReply, IoRequest, MachineId, Message, NodeId, NumberedConnection, OpenError,
+    OpenedVolume, Part, Refusal, Settings, Slot, SnapshotSelector, SnapshotState, VolumeId,
+    VolumeSelector, Weight,
     clock::Clock,
     context::Context,
     discovery::{directory::Directory, search::BroadcastGraph},
@@ -295,8 +296,30 @@ impl Gateway {
         tag: Option<String>,
     ) {
         let identity = NumberedConnection { client, number: ConnectionNumber::default(), tag };
-        self.lookups.add_connection(connection, selector, identity);
+        self.lookups.add_connection(connection, selector, identity, None);
         self.start_connection_lookup(connection);
+    }
+
+    /// As [`Gateway::open_connection`], for a read-only connection to a snapshot. Its client counts
+    /// as a plain tool that reads the volume.
+    pub fn open_snapshot(
+        &mut self,
+        connection: ConnectionId,
+        selector: VolumeSelector,
+        snapshot: SnapshotSelector,
+        peer: crate::Peer,
+    ) {
+        let client = ClientId { name: ClientName::Plain, peer };
+        let identity =
+            NumberedConnection { client, number: ConnectionNumber::default(), tag: None };
+        self.lookups.add_connection(connection, selector, identity, Some(snapshot));
+        self.start_connection_lookup(connection);
+    }
+
+    /// Returns the snapshots of a volume that is open here. After [`Event::Opened`], they are at least
+    /// as new as that handshake.
+    pub fn get_snapshots(&self, volume: VolumeId) -> Option<&SnapshotState> {
+        self.frontend.get_snapshots(volume)
     }
 
     /// Returns the last size of the deleted `volume`, if `client` was using it.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClientId, CommandId, ConfigVersion, Epoch, GuestName, Incarnation, LimitsChange, LogIndex,
-    NodeId, ReplicaId, VolumeConfig, VolumeId,
+    NodeId, ReplicaId, SnapshotId, VolumeConfig, VolumeId,
 };
 
 /// Takes effect only as the config that directly follows `expected_version`.
@@ -39,6 +39,19 @@ pub enum CommandAction {
     SetLimits(LimitsChange),
     /// Sets [`VolumeConfig::name_owner`].
     SetNameOwner(Option<crate::VolumeLocation>),
+    /// The snapshot's id is the command's. It holds every write that was acknowledged before the call.
+    CreateSnapshot {
+        name: String,
+    },
+    DeleteSnapshot(SnapshotId),
+    /// Gives the volume the content of `snapshot`, and keeps its size. No client may use the volume.
+    RevertToSnapshot {
+        snapshot: SnapshotId,
+        /// Otherwise a newer snapshot refuses the command.
+        deletes_newer: bool,
+        /// Otherwise a recorded tool whose frontend does not answer refuses the command.
+        ignores_absent_readers: bool,
+    },
     /// Commits a config that changes nothing. The outcome is that of the command with the same id.
     Cancel,
 }
@@ -93,10 +106,20 @@ impl Command {
         }
     }
 
+    /// Whether `config` lists the snapshot that this command creates or cancels.
+    fn has_snapshot_in(&self, config: &VolumeConfig) -> bool {
+        let snapshot = config.snapshots.find_by_id(SnapshotId(self.id.0));
+        snapshot.is_some_and(|snapshot| match &self.action {
+            CommandAction::CreateSnapshot { name } => *name == snapshot.name,
+            action => *action == CommandAction::Cancel,
+        })
+    }
+
     /// Returns the outcome if `committed_config` is late enough to decide it.
     pub(crate) fn find_outcome(&self, committed_config: &VolumeConfig) -> Option<CommandOutcome> {
         (committed_config.version > self.expected_version).then(|| {
             match committed_config.last_command {
+                _ if self.has_snapshot_in(committed_config) => CommandOutcome::Done,
                 Some(last)
                     if last.id == self.id && last.expected_version == self.expected_version =>
                 {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::{
     BLOCK_SIZE, ConfigVersion, Epoch, EpochArchive, EpochHistory, LogIndex, NodeId, ReplicaId,
-    Slot, VolumeId, VolumeLimits, WriterState,
+    Slot, SnapshotState, VolumeId, VolumeLimits, WriterState,
 };
 
 /// The number of voters that a volume has, and returns to after `qvol volume recover`.
@@ -119,6 +119,11 @@ pub struct VolumeConfig {
     pub min_write_voter_count: u8,
     #[serde(default)]
     pub last_command: Option<crate::CommandRecord>,
+    #[serde(default)]
+    pub snapshots: SnapshotState,
+    /// No member has data of an earlier release left to import, so an absent one blocks no snapshot.
+    #[serde(default)]
+    pub has_finished_imports: bool,
 }
 
 impl Serialize for VolumeConfig {
@@ -142,7 +147,7 @@ impl<'de> Deserialize<'de> for VolumeConfig {
 impl VolumeConfig {
     /// Returns the first config of a new volume.
     pub fn new(volume: VolumeId, name: String, size_bytes: u64, voters: Vec<Member>) -> Self {
-        Self { volume, name, size_bytes, voters, ..Self::default() }
+        Self { volume, name, size_bytes, voters, has_finished_imports: true, ..Self::default() }
     }
 
     /// Returns the tombstone of a deleted volume whose last config is unknown.

@@ -182,7 +182,7 @@ impl Message {
         let measure_entry = |entry: &Entry| 32 + entry.operation.get_payload_bytes();
         let body_bytes = match self {
             Self::ToReplica(_, ReplicaRequest::Append { entry, .. }) => measure_entry(entry),
-            Self::ToReplica(_, ReplicaRequest::Repair(runs)) => measure_runs(runs),
+            Self::ToReplica(_, ReplicaRequest::Repair { runs, .. }) => measure_runs(runs),
             Self::FromReplica(_, ReplicaReply::Versions { versions, .. }) => {
                 versions.estimate_bytes()
             }

@@ -79,6 +79,7 @@ fn get_max_config_counter(config: &VolumeConfig) -> u64 {
         config.version.generation,
         config.writer.generation,
         config.writer.last_suffix,
+        config.snapshots.get_max_counter(),
     ];
     let retained = config.retained.iter().map(|retained| retained.commit_index);
     let archived = config.epoch_archives.iter().map(|archive| archive.get_last_index());

@@ -11,5 +11,6 @@ pub(crate) mod message;
 mod message_bounds;
 pub(crate) mod replica;
 pub(crate) mod session;
+pub(crate) mod snapshots;
 pub(crate) mod updates;
 pub(crate) mod writer;

@@ -35,6 +35,8 @@ pub enum ReplicaRequest {
         commit_index: LogIndex,
         /// The commit needs a full member, which then takes any discard.
         is_space_short: bool,
+        /// See [`ReplicaRequest::get_snapshot_sequence`].
+        snapshot_sequence: u64,
     },
     /// The controller's repeated state. Answered by [`ReplicaReply::Report`].
     Lease(Box<Lease>),
@@ -47,6 +49,7 @@ pub enum ReplicaRequest {
         token: u64,
         commit_index: LogIndex,
         query: Query,
+        snapshot_sequence: u64,
     },
     /// A resync target's [`Query::Changes`], which the source admits by `complete_copies`.
     Scan {
@@ -54,6 +57,7 @@ pub enum ReplicaRequest {
         commit_index: LogIndex,
         query: Query,
         complete_copies: u8,
+        snapshot_sequence: u64,
     },
     /// Another member's scrubber asks for the versions of a non-empty prefix of `blocks`.
     ListVersions {
@@ -62,7 +66,11 @@ pub enum ReplicaRequest {
     },
     /// A member whose import comes later asks for [`ReplicaReply::ImportTurn`].
     AskImportTurn,
-    Repair(Vec<BlockRun>),
+    /// Stored only under exactly this `snapshot_sequence`: under another, a version may be dead.
+    Repair {
+        runs: Vec<BlockRun>,
+        snapshot_sequence: u64,
+    },
     /// Starts a scrub, whose end is answered by [`ReplicaReply::Verified`] if it passes.
     Verify,
     /// No host admits the successor of this replica in doubt. If its deletion helps to make room for
@@ -81,6 +89,8 @@ pub enum ReplicaRequest {
         /// These two tell a replica in doubt, which adopts no config, which of its tail is committed.
         config: Arc<VolumeConfig>,
         commit_index: LogIndex,
+        /// The replica reads at its own first cut that includes this version.
+        version: LogIndex,
     },
     /// Asks for [`crate::Storage::accepts_discard`].
     CheckDiscard {
@@ -102,6 +112,8 @@ pub struct Lease {
     pub commit_index: LogIndex,
     pub resync: Option<ResyncOrder>,
     pub elapsed_times: ElapsedTimes,
+    /// A replica that has not adopted this [`crate::SnapshotState::sequence`] ignores `commit_index`.
+    pub snapshot_sequence: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -144,12 +156,18 @@ pub enum ReplicaReply {
         token: u64,
         is_complete: bool,
         result: QueryResult,
+        /// That of the replica's config, or `None` if it changed during the read. The result counts
+        /// only under the same one.
+        snapshot_sequence: Option<u64>,
     },
     ScanRefused {
         token: u64,
     },
-    /// These blocks fail their checksum here, or are [unconfirmed](BlockRun::is_unconfirmed).
-    Corrupt(Range<u64>),
+    /// This version of the blocks fails its checksum here, or is [unconfirmed](BlockRun::is_unconfirmed).
+    Corrupt {
+        blocks: Range<u64>,
+        version: LogIndex,
+    },
     /// A scrub has just read the whole replica, and no block is corrupt.
     Verified,
     /// See [`ReplicaRequest::ReleaseSpace`].
@@ -166,13 +184,15 @@ pub enum ReplicaReply {
     Outdated {
         blocks: Range<u64>,
         peer: Member,
+        /// Any version of the layer that differs.
+        version: LogIndex,
     },
     /// The request's epoch is below `promised`.
     Refused {
         promised: Epoch,
         config: Arc<VolumeConfig>,
     },
-    /// The replica has not adopted a config of the request's epoch.
+    /// The replica has not adopted a config of the request's epoch and snapshot sequence.
     NeedsConfig,
     /// The host has no such replica, or one that is in doubt, or whose commits are not in the
     /// epoch's history. For the epoch, this is final.
@@ -184,6 +204,8 @@ pub enum ReplicaReply {
         token: u64,
         is_accepted: bool,
     },
+    /// Follows a lease of a complete replica, if the sizes have changed or were last sent long ago.
+    SnapshotUsage(Vec<crate::SnapshotUsage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -219,7 +241,7 @@ pub struct Credit {
 pub struct ReplicaReport {
     pub commit_index: LogIndex,
     pub complete_index: LogIndex,
-    /// Kept current only during a membership change, because it costs a sync.
+    /// Kept current only during a membership change or the purge of a revert, because it costs a sync.
     pub durable_complete_index: LogIndex,
     pub allocated_bytes: u64,
     pub is_full: bool,
@@ -236,6 +258,11 @@ pub struct ReplicaReport {
     pub rollback_count: u32,
     /// Changes whenever a resync advances.
     pub resync_chunk_count: u32,
+    /// The replica has data of an earlier release that it has not imported, compared or confirmed.
+    pub is_importing: bool,
+    /// The config's last release of dead ranges, once the replica is durably complete through them
+    /// and has durably purged them. Otherwise 0.
+    pub purged_sequence: u64,
 }
 
 impl ReplicaReport {
@@ -247,6 +274,18 @@ impl ReplicaReport {
 }
 
 impl ReplicaRequest {
+    /// Returns the [`crate::SnapshotState::sequence`] that a replica must have adopted before it takes
+    /// the request's commit index. It would otherwise overwrite a version that a new snapshot holds.
+    pub(crate) fn get_snapshot_sequence(&self) -> u64 {
+        match self {
+            Self::Append { snapshot_sequence, .. }
+            | Self::Query { snapshot_sequence, .. }
+            | Self::Scan { snapshot_sequence, .. }
+            | Self::Repair { snapshot_sequence, .. } => *snapshot_sequence,
+            _ => 0,
+        }
+    }
+
     /// Whether the request comes from a resync target or a scrubber, and not from the epoch's own node.
     pub fn is_scan(&self) -> bool {
         matches!(self, Self::Scan { .. } | Self::ListVersions { .. } | Self::AskImportTurn)

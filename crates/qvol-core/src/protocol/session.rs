@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ClientId, ClientState, ConnectionNumber, Departure, Epoch, Incarnation, IoError, IoReply,
     MachineId, NodeId, NumberedConnection, Operation, Patch, Refusal, RequestShare, SessionId,
-    VolumeConfig, VolumeId,
+    SnapshotId, VolumeConfig, VolumeId,
 };
 
 /// The read flows with this bit divide one share, and all others another. So no number of readers
@@ -42,6 +42,8 @@ pub enum FrontendMessage {
         /// Identifies the client within the session. That of a guest or a writer has [`WRITER_FLOW_BIT`].
         flow: u64,
         share: RequestShare,
+        /// `None` reads the live volume.
+        snapshot: Option<SnapshotId>,
     },
     /// `watermark` is the lowest unanswered write number.
     Write {
@@ -64,6 +66,7 @@ pub enum FrontendMessage {
 pub enum ReadKind {
     Data,
     Extents,
+    Changes { base: SnapshotId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -127,6 +130,9 @@ pub enum ControllerMessage {
     Numbered {
         token: u64,
         number: ConnectionNumber,
+        /// A snapshot's name is resolved only in a config with at least this
+        /// [`crate::SnapshotState::sequence`], since an earlier status may have been delayed.
+        snapshot_sequence: u64,
     },
     /// Answers an admission or a claim.
     Refused {

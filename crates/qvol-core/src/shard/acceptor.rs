@@ -12,6 +12,7 @@ use super::{
     repair::resync::{Resync, ResyncHistory},
     repair::retention::RepairState,
     rollback::doubt::Doubt,
+    snapshots::SentUsage,
 };
 use crate::{
     BlockContent, BlockRun, Credit, Endpoint, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS,
@@ -36,6 +37,7 @@ pub(super) struct Replica {
     pub resync_history: ResyncHistory,
     pub repair: RepairState,
     pub import: ReplicaImport,
+    pub sent_usage: SentUsage,
     /// How often this process has sent the current promise with a large tail.
     large_promise_count: u32,
     reported_commit_index: LogIndex,
@@ -59,6 +61,7 @@ impl Replica {
             resync_history: ResyncHistory::default(),
             repair: RepairState::default(),
             import: ReplicaImport::default(),
+            sent_usage: SentUsage::default(),
             large_promise_count: 0,
             reported_commit_index: 0,
             unreadable_indexes: Vec::new(),
@@ -197,28 +200,28 @@ impl Replica {
                 let is_full = disk.storage.get_space().is_full;
                 return is_full.then(|| ReplicaReply::Report(self.build_report(context, disk)));
             }
-            ReplicaRequest::ReadRetained { token, blocks, .. } => {
+            ReplicaRequest::ReadRetained { token, blocks, version, .. } => {
                 let commit_index = self.get_retention()?.commit_index;
-                self.start_query(
-                    context,
-                    disk,
-                    (from, address),
-                    token,
-                    commit_index,
-                    Query::Blocks(blocks),
-                );
+                let query = self.build_layer_query(disk, blocks, version);
+                self.start_query(context, disk, (from, address), token, commit_index, query);
             }
             // `NeedsConfig` would tell the controller that the replica is intact again.
             _ if !is_adopted && self.doubt.is_contradicted_by(epoch) => {
                 return Some(ReplicaReply::Lost);
             }
             _ if !is_adopted => return Some(ReplicaReply::NeedsConfig),
-            ReplicaRequest::Append { entry, commit_index, is_space_short } => {
+            ReplicaRequest::Lease(lease) => return self.handle_lease(context, disk, *lease),
+            _ if request.get_snapshot_sequence() > self.get_snapshot_sequence() => {
+                return Some(match request {
+                    ReplicaRequest::Scan { token, .. } => ReplicaReply::ScanRefused { token },
+                    _ => ReplicaReply::NeedsConfig,
+                });
+            }
+            ReplicaRequest::Append { entry, commit_index, is_space_short, .. } => {
                 return self.handle_append(context, disk, entry, commit_index, is_space_short);
             }
-            ReplicaRequest::Lease(lease) => return self.handle_lease(context, disk, *lease),
             ReplicaRequest::Confirm { round } => return Some(ReplicaReply::Confirmed { round }),
-            ReplicaRequest::Query { token, commit_index, query }
+            ReplicaRequest::Query { token, commit_index, query, .. }
             | ReplicaRequest::Scan { token, commit_index, query, .. } => {
                 self.start_query(context, disk, (from, address), token, commit_index, query);
             }
@@ -231,9 +234,11 @@ impl Replica {
             ReplicaRequest::ListVersions { token, blocks } => {
                 self.start_version_query(context, disk, from, address, token, blocks);
             }
-            ReplicaRequest::Repair(runs) => {
+            ReplicaRequest::Repair { runs, snapshot_sequence } => {
                 let block_count: u64 = runs.iter().map(|run| run.block_count).sum();
-                if !runs.iter().all(BlockRun::is_well_formed) {
+                if snapshot_sequence != self.get_snapshot_sequence()
+                    || !runs.iter().all(BlockRun::is_well_formed)
+                {
                     return None;
                 }
                 self.record_unconfirmed_blocks(disk, &runs);
@@ -411,6 +416,7 @@ impl Replica {
     pub fn restore_invariants(&mut self, context: &mut Context, disk: &mut Disk<impl Storage>) {
         let Some(config) = self.record.config.clone() else { return };
         self.unreadable_indexes.clear();
+        self.apply_layers(disk);
         self.complete_recovery(disk);
         for entry in disk.storage.get_tail(self.id) {
             if config.find_epoch(entry.index) != Some(entry.epoch) {
@@ -453,7 +459,7 @@ impl Replica {
         is_space_short: bool,
     ) -> Option<ReplicaReply> {
         let index = entry.index;
-        let VolumeConfig { version, epoch_history: history, .. } =
+        let VolumeConfig { version, epoch_history: history, snapshots, .. } =
             &**self.record.config.as_ref()?;
         if !history.is_valid(entry.epoch, index) || !entry.operation.is_well_formed() {
             return None;
@@ -476,7 +482,8 @@ impl Replica {
         if !self.holds_entry(disk, &entry) {
             // A refusal would only cost a takeover, which recovers the entry.
             let is_needed_discard = is_space_short && entry.operation.get_payload_bytes() == 0;
-            let result = if entry.epoch == self.record.promised && !is_needed_discard {
+            let precedes_cut = (epoch, index) <= snapshots.last_unchecked_entry;
+            let result = if epoch == promised && !is_needed_discard && !precedes_cut {
                 disk.storage.append_entry(self.id, entry)
             } else {
                 disk.storage.append_recovered_entry(self.id, entry)
@@ -515,6 +522,10 @@ impl Replica {
         } else if lease.is_recovering {
             self.lease.renew_grace_period(context, self.record.promised);
         }
+        // The lease has overtaken a config, and its commit index may be past a new cut.
+        if lease.snapshot_sequence > self.get_snapshot_sequence() {
+            return Some(ReplicaReply::Report(self.build_report(context, disk)));
+        }
         // The controller no longer waits for these.
         disk.writes.drop_entries(self.id, lease.commit_index);
         disk.storage.commit_entries(self.id, lease.commit_index);
@@ -538,7 +549,11 @@ impl Replica {
         }
         self.follow_resync_order(context, disk, lease);
         let report = self.build_report(context, disk);
-        if self.record.config.as_ref().is_some_and(|config| config.is_joint())
+        if complete_index == commit_index {
+            self.report_snapshot_usage(context, disk);
+        }
+        let is_joint = self.record.config.as_ref().is_some_and(|config| config.is_joint());
+        if (is_joint || self.durable_complete_index < self.get_last_released_index())
             && report.complete_index > self.durable_complete_index
         {
             let index = report.complete_index;
@@ -573,6 +588,10 @@ impl Replica {
             has_corrupt_blocks: self.has_corrupt_blocks(disk),
             rollback_count: self.record.rollback_count,
             resync_chunk_count: self.resync_history.chunk_count,
+            is_importing: self.record.needs_import_comparison
+                || !self.record.unconfirmed_blocks.is_empty()
+                || disk.storage.get_import_progress(self.id).is_some(),
+            purged_sequence: self.get_purged_sequence(disk),
         }
     }
 
@@ -595,7 +614,8 @@ impl Replica {
         let is_complete = disk.get_indexes(self.id).1 >= commit_index;
         let scan_bytes =
             if let Query::Changes { max_bytes, .. } = query { Some(max_bytes) } else { None };
-        let owner = QueryOwner::Peer { node, address, token, is_complete, scan_bytes };
+        let snapshots = self.get_snapshot_state_version();
+        let owner = QueryOwner::Peer { node, address, token, is_complete, scan_bytes, snapshots };
         disk.start_query(context, self.id, self.get_weight(), query, owner);
     }
 
@@ -608,7 +628,7 @@ impl Replica {
     ) {
         let address = self.get_address();
         for run in runs.iter().filter(|run| needs_repair(run)) {
-            let reply = ReplicaReply::Corrupt(run.get_blocks());
+            let reply = ReplicaReply::Corrupt { blocks: run.get_blocks(), version: run.version };
             context.send(address.epoch, Message::FromReplica(address, reply));
         }
     }

@@ -7,8 +7,9 @@ use super::{
     records::ReplicaRecord, replicas::Replicas,
 };
 use crate::{
-    BlockContent, BlockRun, CommandOutcome, Member, NameKind, RecoveryHints, ReplicaAction,
-    ReplicaCommand, ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId,
+    BlockContent, BlockRun, CommandOutcome, LogIndex, Member, NameKind, RecoveryHints,
+    ReplicaAction, ReplicaCommand, ReplicaCondition, ReplicaVersion, Storage, VolumeConfig,
+    VolumeId,
 };
 
 /// The storage turns a damaged table page into this many corrupt blocks of version 1, which can reach
@@ -134,6 +135,14 @@ fn recover_replica(
     let mut config = VolumeConfig::new(new_volume, name, size_bytes, voters);
     config.recovered_from = Some(old.volume);
     config.limits = old.limits;
+    config.has_finished_imports = old.has_finished_imports;
+    if let Some(replica) = replicas.get(&id)
+        && let Some(own) = &replica.record.config
+    {
+        let complete_index =
+            (!replica.doubt.is_damaged()).then(|| replica.find_recoverable_index(disk, old));
+        config.snapshots = old.snapshots.plan_recovery(&own.snapshots, complete_index);
+    }
     config.min_write_voter_count = if hints.allows_single_copy { 1 } else { 2 };
     config.original_name = Some(old.original_name.as_ref().unwrap_or(&old.name).clone());
     config.record_event(
@@ -159,6 +168,7 @@ fn recover_replica(
     }
     // This record is the whole change. After a crash, the start repeats what follows it.
     replica.save(disk);
+    replica.apply_layers(disk);
     replica.complete_recovery(disk);
     replicas.insert(replica);
     context.needs_update = true;
@@ -193,6 +203,16 @@ impl Replica {
             self.record.is_damaged_source = true;
             self.save(disk);
         }
+    }
+
+    /// Returns the index through which the blocks and the tail hold every write in the history of `config`.
+    fn find_recoverable_index(&self, disk: &Disk<impl Storage>, config: &VolumeConfig) -> LogIndex {
+        let is_in_tail = |index: &LogIndex| {
+            let epoch = disk.storage.get_tail_epoch(self.id, *index);
+            epoch.is_some() && epoch == config.find_epoch(*index)
+        };
+        let complete_index = disk.get_indexes(self.id).1;
+        (complete_index + 1..).take_while(is_in_tail).last().unwrap_or(complete_index)
     }
 
     /// Applies the whole tail of a recovered replica: any entry in it may have been acknowledged.

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     BlockRun, CohortId, ConfigVersion, DiskMarker, Endpoint, LogIndex, Message, Query, RecordKey,
     ReplicaAddress, ReplicaId, ResyncLimits, Storage, VolumeConfig, WalIdentity, WalPosition,
-    Weight, timing::from_millis,
+    Weight, protocol::snapshots::SnapshotStateVersion, timing::from_millis,
 };
 
 /// Beyond this, a request goes unanswered, and its sender retries or asks another replica.
@@ -74,6 +74,8 @@ pub(super) enum QueryOwner {
         token: u64,
         is_complete: bool,
         scan_bytes: Option<u32>,
+        /// At the start of the query.
+        snapshots: SnapshotStateVersion,
     },
     /// A controller reads a replica in doubt, as the last source for corrupt blocks.
     Repair {
@@ -90,6 +92,7 @@ pub(super) enum QueryOwner {
         token: u64,
         first_block: u64,
         complete_index: LogIndex,
+        snapshots: SnapshotStateVersion,
     },
     Scrubber,
     Confirmer,

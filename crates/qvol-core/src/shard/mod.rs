@@ -15,6 +15,7 @@ mod records;
 mod repair;
 mod replicas;
 pub(crate) mod rollback;
+mod snapshots;
 mod space;
 mod startup;
 mod tombstones;
@@ -25,7 +26,6 @@ pub use self::actor::{Shard, ShardOptions};
 pub use self::records::RecordError;
 pub use self::repair::{comparison::VersionList, import::ImportChunk};
 use self::{
-    acceptor::Replica,
     context::{Context, LatencyKind},
     disk::{AfterSync, Disk, QueryOwner},
     repair::background::QueuedScan,
@@ -324,7 +324,7 @@ impl<S: Storage> ReplicaSet<S> {
         }
         self.disk.reads.finish_query(token, context.now);
         match self.disk.queries.remove(&token) {
-            Some(QueryOwner::Peer { node, address, token, is_complete, scan_bytes }) => {
+            Some(QueryOwner::Peer { node, address, token, is_complete, scan_bytes, snapshots }) => {
                 self.needs_admission |= scan_bytes.is_some();
                 let replica =
                     self.replicas.get_mut(&address.replica).filter(|replica| replica.is_intact());
@@ -346,7 +346,9 @@ impl<S: Storage> ReplicaSet<S> {
                         bytes,
                     );
                 }
-                let reply = ReplicaReply::QueryResult { token, is_complete, result };
+                let snapshot_sequence = replica.find_result_sequence(snapshots);
+                let reply =
+                    ReplicaReply::QueryResult { token, is_complete, result, snapshot_sequence };
                 context.send(node, Message::FromReplica(address, reply));
             }
             Some(QueryOwner::Repair { node, address, token, config, tail_runs }) => {
@@ -356,13 +358,29 @@ impl<S: Storage> ReplicaSet<S> {
                 };
                 replica.mask_diverged_runs(&config, &mut runs);
                 let result = QueryResult::Blocks(overlay_runs(&runs, &tail_runs));
-                let reply = ReplicaReply::QueryResult { token, is_complete: false, result };
+                let reply = ReplicaReply::QueryResult {
+                    token,
+                    is_complete: false,
+                    result,
+                    snapshot_sequence: None,
+                };
                 context.send(node, Message::FromReplica(address, reply));
             }
-            Some(QueryOwner::Comparison { node, address, token, first_block, complete_index }) => {
+            Some(QueryOwner::Comparison {
+                node,
+                address,
+                token,
+                first_block,
+                complete_index,
+                snapshots,
+            }) => {
                 let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
-                if self.replicas.get(&address.replica).is_some_and(Replica::is_intact) {
-                    let versions = VersionList::new(first_block..next_block, complete_index, &runs);
+                if let Some(replica) =
+                    self.replicas.get(&address.replica).filter(|it| it.is_intact())
+                {
+                    let mut versions =
+                        VersionList::new(first_block..next_block, complete_index, &runs);
+                    versions.snapshot_sequence = replica.find_result_sequence(snapshots);
                     let reply = ReplicaReply::Versions { token, versions };
                     context.send(node, Message::FromReplica(address, reply));
                 }

@@ -347,6 +347,7 @@ impl Requests {
                     .map(|extent| Extent { length: extent.length, is_hole: extent.is_zero });
                 self.session.put_extents(&header, extents, output);
             }
+            Ok(IoReply::Changes(_)) => unreachable!("no NBD command compares snapshots"),
             Err(error) => {
                 self.session.put_error(&header, convert_error(error), &error.to_string(), output);
             }
@@ -384,10 +385,10 @@ fn select_metrics<'a>(
 
 fn convert_error(error: IoError) -> Errno {
     match error {
-        IoError::OutOfRange => Errno::Invalid,
-        IoError::NotWriter => Errno::Permission,
+        IoError::OutOfRange | IoError::NotComparable => Errno::Invalid,
+        IoError::NotWriter | IoError::ReadOnly => Errno::Permission,
         IoError::NoSpace => Errno::NoSpace,
-        IoError::Corrupt | IoError::Deleted => Errno::Io,
+        IoError::Corrupt | IoError::Deleted | IoError::SnapshotDeleted => Errno::Io,
     }
 }
 

@@ -7,7 +7,7 @@ mod observer;
 use std::{any::Any, time::Duration};
 
 pub(crate) use observer::{Observation, ObservedStorage, ReplicaRecord};
-use qvol_core::{LIVE_CUT, LogIndex, ReplicaId, Storage};
+use qvol_core::{LogIndex, ReplicaId, Storage};
 use qvol_storage::{DeviceCosts, EngineOptions, SimulatedDisk};
 
 use crate::from_micros;
@@ -98,10 +98,6 @@ pub(crate) trait Image: Any {
 pub(crate) trait Backend: Storage {
     fn get_next_completion(&self) -> Option<Duration>;
     fn set_conditions(&mut self, conditions: DiskConditions);
-    /// Has no effect if the disk holds no data for the block.
-    fn corrupt_block(&mut self, replica: ReplicaId, block: u64) {
-        self.corrupt_block_at(replica, block, LIVE_CUT);
-    }
     /// Corrupts the version that is visible at `cut`. The engine also corrupts the lower ones of its layer.
     fn corrupt_block_at(&mut self, replica: ReplicaId, block: u64, cut: LogIndex);
     /// Makes the first page of the replica's table unreadable. The model has no tables.

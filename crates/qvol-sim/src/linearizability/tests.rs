@@ -97,7 +97,7 @@ fn list_readable(steps: &[Step]) -> Vec<bool> {
         let (mut history, _) = build_history(steps);
         run_request(&mut history, 0, Access::Read, Outcome::Read(vec![Some(value)]));
         let fencing = Fencing::new(&history, VOLUME);
-        history.check_linearizability(VOLUME, &fencing.list_bounded_writes()).is_ok()
+        super::check_requests(&history.requests, &fencing.list_bounded_writes()).is_ok()
             && fencing.check_guests().is_ok()
     };
     build_history(steps).1.into_iter().map(is_readable).collect()

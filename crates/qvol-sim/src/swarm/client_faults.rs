@@ -121,7 +121,7 @@ impl Run {
         self.add_writer(node, volume);
     }
 
-    fn remove_writers(&mut self, volume: VolumeIndex) {
+    pub(super) fn remove_writers(&mut self, volume: VolumeIndex) {
         for client in std::mem::take(&mut self.writers[volume]) {
             if self.rng.bool() {
                 self.stop_writer(client);

@@ -247,7 +247,8 @@ impl Run {
         let member = self.rng.draw_item(&self.world.get_config(volume).voters);
         if !self.damage.has_loss(Extent::Block(block)) {
             self.damage.record_block_loss(self.world.get_node_index(member.node), volume, block);
-            self.world.corrupt_block(member, block);
+            let cut = self.draw_cut(volume);
+            self.world.corrupt_block_at(member, block, cut);
         }
     }
 }

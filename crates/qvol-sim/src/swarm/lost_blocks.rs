@@ -12,6 +12,7 @@ impl Run {
         if !self.damage.may_be_corrupt(&self.world, volume, 0..u64::MAX) {
             return;
         }
+        self.delete_damaged_snapshots(volume);
         let sector_count = self.world.get_config(volume).size_bytes / SECTOR_SIZE;
         self.free_role(volume);
         let client = self.world.add_pinned_client(self.world.get_controller(volume), volume);

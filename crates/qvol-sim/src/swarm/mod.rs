@@ -14,6 +14,7 @@ mod operator;
 mod paths;
 mod plan;
 mod recovery;
+mod snapshots;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,7 +27,7 @@ use self::damage::DamageLog;
 pub use self::plan::{DiskFault, Fault, Plan};
 use crate::{
     ClientIndex, DiskSnapshot, LinkConditions, NodeIndex, Outcome, RuleId, VolumeIndex, World,
-    from_millis, random::Draw,
+    commands::CommandKind, from_millis, random::Draw,
 };
 
 /// The promise: a volume is writable within this time of a majority returning.
@@ -58,6 +59,10 @@ pub struct Summary {
     /// The handovers, deletes and recovers that were reported as done.
     pub command_count: u64,
     pub recovery_count: u64,
+    /// The snapshots and the reverts that were committed, and the reads of snapshots.
+    pub snapshot_count: u64,
+    pub revert_count: u64,
+    pub snapshot_read_count: u64,
     /// The migrations whose destination has written.
     pub migration_count: u64,
     /// From the return of a majority to the first write. `None` without a majority.
@@ -184,6 +189,12 @@ impl Run {
                 self.summary.fault_count += 1;
                 self.inject_fault(Fault::HungShard);
             }
+            // The next fault often comes before the operation's later configs.
+            while self.plan.snapshot_percent > 0
+                && self.rng.draw_percent(self.plan.snapshot_percent)
+            {
+                self.inject_snapshot_operation();
+            }
             self.summary.fault_count += 1;
             if self.rng.draw_percent(self.plan.disk_fault_percent) {
                 let fault = self.rng.draw_item(&self.plan.disk_faults);
@@ -262,7 +273,17 @@ impl Run {
     fn summarize(mut self) -> Summary {
         for request in self.world.list_requests() {
             self.summary.write_count += u64::from(request.outcome == Some(Outcome::Written));
-            self.summary.read_count += u64::from(matches!(request.outcome, Some(Outcome::Read(_))));
+            let is_read = matches!(request.outcome, Some(Outcome::Read(_)));
+            self.summary.read_count += u64::from(is_read);
+            self.summary.snapshot_read_count += u64::from(is_read && request.snapshot.is_some());
+        }
+        for command in self.world.history.commands.list_all() {
+            let count = u64::from(self.world.ledger.is_committed(command.id));
+            match command.kind {
+                CommandKind::CreateSnapshot => self.summary.snapshot_count += count,
+                CommandKind::Revert(_) => self.summary.revert_count += count,
+                _ => {}
+            }
         }
         for volume in self.world.list_volumes() {
             self.summary.recovery_count +=

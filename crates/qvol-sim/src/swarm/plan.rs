@@ -149,6 +149,8 @@ pub struct Plan {
     /// Faults that come just after a replica has saved a new config, if one does within the gap.
     pub targeted_fault_percent: u32,
     pub max_outage: Duration,
+    /// The chance of a snapshot operation before each fault, and of a further one after each.
+    pub snapshot_percent: u32,
 }
 
 impl Plan {
@@ -227,7 +229,14 @@ impl Plan {
             max_fault_gap: from_millis(rng.draw_item(&[1000, 2000, 4000])),
             targeted_fault_percent: rng.draw_item(&[0, 30, 80]),
             max_outage: from_millis(rng.draw_item(&[500, 3000, 8000, 25_000])),
+            snapshot_percent: 0,
         }
+    }
+
+    /// As [`Self::new`], and the operator also uses snapshots.
+    pub fn with_snapshots(seed: u64) -> Self {
+        let snapshot_percent = fastrand::Rng::with_seed(seed).draw_item(&[30, 50, 70]);
+        Self { snapshot_percent, ..Self::new(seed) }
     }
 }
 

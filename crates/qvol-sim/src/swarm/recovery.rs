@@ -212,6 +212,12 @@ impl Run {
                 IoError::Deleted => {
                     volume.is_some_and(|volume| self.world.get_config(volume).is_deleted)
                 }
+                IoError::SnapshotDeleted => {
+                    volume.zip(request.snapshot).is_some_and(|(volume, id)| {
+                        self.world.get_config(volume).snapshots.find_by_id(id).is_none()
+                    })
+                }
+                IoError::ReadOnly | IoError::NotComparable => false,
                 IoError::Corrupt => volume.is_some_and(|volume| {
                     self.damage.may_be_corrupt(&self.world, volume, request.get_blocks())
                 }),

@@ -4,8 +4,9 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use qvol_core::{
     BlockContent, BlockRun, Call, CallError, CallResult, Command, CommandAction, CommandId,
-    HostCall, HostStatus, MAX_ENTRY_BLOCKS, Member, Progress, Query, QueryResult, ReplicaAction,
-    ReplicaCondition, Reply, Storage, VolumeCall, VolumeConfig, VolumeLocation, VolumeStatus,
+    HostCall, HostStatus, LIVE_CUT, LogIndex, MAX_ENTRY_BLOCKS, Member, Progress, Query,
+    QueryResult, ReplicaAction, ReplicaCondition, Reply, Storage, VolumeCall, VolumeConfig,
+    VolumeLocation, VolumeStatus,
 };
 
 use super::{NodeIndex, VolumeIndex, World};
@@ -175,6 +176,10 @@ impl World {
         self.get_member_storage(member)?.get_progress(member.replica)
     }
 
+    pub fn get_allocated_bytes(&self, member: Member) -> Option<u64> {
+        Some(self.get_member_storage(member)?.get_allocated_bytes(member.replica))
+    }
+
     pub fn get_tail(&self, member: Member) -> Vec<qvol_core::Entry> {
         let storage = self.get_member_storage(member);
         storage.map_or_else(Vec::new, |storage| storage.get_tail(member.replica))
@@ -182,13 +187,19 @@ impl World {
 
     /// Reads the first `block_count` blocks from a replica's storage, and returns one run for each.
     pub fn inspect_blocks(&mut self, member: Member, block_count: u64) -> Vec<BlockRun> {
-        self.inspect_range(member, 0..block_count)
+        self.inspect_range_at(member, 0..block_count, LIVE_CUT)
     }
 
-    pub(crate) fn inspect_range(&mut self, member: Member, range: Range<u64>) -> Vec<BlockRun> {
+    /// As [`Self::inspect_blocks`], for the versions that are visible at `cut`.
+    pub fn inspect_range_at(
+        &mut self,
+        member: Member,
+        range: Range<u64>,
+        cut: LogIndex,
+    ) -> Vec<BlockRun> {
         let mut blocks = Vec::new();
         for start in range.clone().step_by(MAX_ENTRY_BLOCKS as usize) {
-            let query = Query::Blocks(start..range.end.min(start + MAX_ENTRY_BLOCKS));
+            let query = Query::new_blocks(start..range.end.min(start + MAX_ENTRY_BLOCKS), cut);
             let storage =
                 self.get_member_storage_mut(member).expect("the replica's host is running");
             storage.start_inspection(member.replica, query);

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use qvol_core::{
     ClientCheck, ClientId, ClientState, CloseKind, ConnectionId, IoError, IoReply, OpenError,
-    OpenedVolume, Refusal, VolumeSelector,
+    OpenedVolume, Refusal, Snapshot, SnapshotSelector, VolumeSelector,
 };
 
 use super::{NodeIndex, Task, Volume, VolumeIndex, World};
@@ -52,6 +52,32 @@ impl World {
         volume: VolumeIndex,
         identity: ClientIdentity,
     ) -> ClientIndex {
+        let client = self.register_client(node, volume, identity);
+        self.connect_client(client);
+        client
+    }
+
+    /// Starts a client process that opens `snapshot` by its id.
+    pub fn add_snapshot_client(
+        &mut self,
+        node: NodeIndex,
+        volume: VolumeIndex,
+        snapshot: &Snapshot,
+    ) -> ClientIndex {
+        let identity = ClientIdentity { is_pinned: true, ..Default::default() };
+        let client = self.register_client(node, volume, identity);
+        let selector = SnapshotSelector { name: snapshot.name.clone(), id: Some(snapshot.id) };
+        self.history.record_snapshot(client, selector);
+        self.connect_client(client);
+        client
+    }
+
+    fn register_client(
+        &mut self,
+        node: NodeIndex,
+        volume: VolumeIndex,
+        identity: ClientIdentity,
+    ) -> ClientIndex {
         let client = self.history.add_client(identity);
         self.trace(format_args!("client{client} is {identity:?}"));
         self.clients.push(Client {
@@ -66,7 +92,6 @@ impl World {
             is_refused: false,
         });
         self.machines[node].clients.push(client);
-        self.connect_client(client);
         client
     }
 
@@ -234,10 +259,15 @@ impl World {
                 VolumeSelector { name, id: self.get_identity(client).is_pinned.then_some(id) };
             let observed =
                 self.get_identity(client).observe_client(client, self.machines[node].start_count);
-            self.push_input(
-                node,
-                Input::Open(connection, selector, observed, self.get_identity(client).get_tag()),
-            );
+            let input = match self.history.get_client(client).snapshot.clone() {
+                Some(snapshot) => {
+                    Input::OpenSnapshot(connection, selector, snapshot, observed.peer)
+                }
+                None => {
+                    Input::Open(connection, selector, observed, self.get_identity(client).get_tag())
+                }
+            };
+            self.push_input(node, input);
         }
     }
 
@@ -328,7 +358,15 @@ impl World {
     ) {
         let Some(client) = self.find_client(connection) else { return };
         self.trace(format_args!("client{client} handshake returns {result:?}"));
-        let Ok(OpenedVolume { volume: id, size_bytes }) = result else {
+        let expected_snapshot =
+            self.history.get_client(client).snapshot.as_ref().and_then(|it| it.id);
+        let Ok(OpenedVolume { volume: id, size_bytes, snapshot }) = result else {
+            let listed = &self.get_config(self.clients[client].volume).snapshots;
+            assert!(
+                result != Err(OpenError::UnknownSnapshot)
+                    || expected_snapshot.is_some_and(|id| listed.find_by_id(id).is_none()),
+                "client{client} was refused a snapshot that exists"
+            );
             self.hang_up(client, CloseKind::Closed);
             return self.schedule_after(REFUSED_RECONNECT_DELAY, Task::Connect(client));
         };
@@ -340,6 +378,7 @@ impl World {
                 && (id == requested.id || !self.get_identity(client).is_pinned),
             "client{client} asked for {requested:?}, and got {opened:?}"
         );
+        assert_eq!(snapshot, expected_snapshot);
         assert!(size_bytes >= opened.size_bytes, "the volume shrank");
         (self.clients[client].volume, self.clients[client].is_refused) = (volume, false);
         self.history.record_handshake(connection, id);

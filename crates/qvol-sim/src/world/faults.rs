@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{BlockChecksum, BlockContent, Member, Role};
+use qvol_core::{BlockChecksum, BlockContent, LIVE_CUT, LogIndex, Member, Role};
 
 use super::{NodeIndex, World, machine::DEFAULT_POLL_TIME};
 use crate::{DiskConditions, from_millis, input::Input};
@@ -117,9 +117,14 @@ impl World {
 
     /// Has no effect if the replica's node is stopped, or its disk holds no data for the block.
     pub fn corrupt_block(&mut self, member: Member, block: u64) {
-        self.trace(format_args!("block {block} of {member:?} rots"));
+        self.corrupt_block_at(member, block, LIVE_CUT);
+    }
+
+    /// As [`Self::corrupt_block`], for the version that is visible at `cut`.
+    pub fn corrupt_block_at(&mut self, member: Member, block: u64, cut: LogIndex) {
+        self.trace(format_args!("block {block} of {member:?} rots at the cut {cut}"));
         if let Some(storage) = self.get_storage_mut(self.get_node_index(member.node)) {
-            storage.backend.corrupt_block(member.replica, block);
+            storage.backend.corrupt_block_at(member.replica, block, cut);
         }
     }
 

@@ -185,7 +185,7 @@ impl World {
             Observation::RecordDurable(record) => self.notice_recovery(record.volume),
             _ => {}
         }
-        self.ledger.record(node, replica, observation);
+        self.ledger.record(node, replica, observation, self.history.advance_tick());
     }
 
     pub(super) fn handle_event(&mut self, node: NodeIndex, event: Event) {

@@ -43,6 +43,7 @@ mod search;
 mod shared_identities;
 mod slow_disk;
 mod slow_members;
+mod snapshots;
 mod stalls;
 mod takeover;
 mod third_copy;

@@ -377,7 +377,7 @@ fn a_move_keeps_the_voter_with_the_only_intact_copy_until_the_block_is_repaired(
         let member = cluster.get_member(A);
         cluster.corrupt_block(member, X);
 
-        let reports = cluster.intercept(Action::Drop, ANY, ANY, match_reply!(Corrupt(_)));
+        let reports = cluster.intercept(Action::Drop, ANY, ANY, match_reply!(Corrupt { .. }));
         cluster.start_move(C, D);
         cluster.wait_for_match(reports);
         cluster.run_for(from_millis(2000));

@@ -150,7 +150,7 @@ fn a_learner_leaves_a_source_with_corrupt_blocks() {
     cluster.cut_power(C);
     let source = cluster.get_member(B);
     (0..8 * MIB / 4096).for_each(|block| cluster.corrupt_block(source, block));
-    cluster.intercept(Action::Drop, ANY, &[B], match_request!(Repair(_)));
+    cluster.intercept(Action::Drop, ANY, &[B], match_request!(Repair { .. }));
     cluster.start_move(C, D);
     cluster.wait_for_voters(&[A, B, D]);
 }
@@ -271,7 +271,7 @@ fn a_replica_in_doubt_makes_room_for_its_successor_unless_it_has_an_only_copy() 
             let member = cluster.get_member(node);
             cluster.corrupt_block(member, 2000);
         }
-        let repairs = cluster.intercept(Action::Drop, ANY, ANY, match_request!(Repair(_)));
+        let repairs = cluster.intercept(Action::Drop, ANY, ANY, match_request!(Repair { .. }));
         cluster.set_disk_conditions(
             C,
             DiskConditions { capacity_bytes: 14 * MIB, ..Default::default() },
@@ -306,7 +306,7 @@ fn a_replica_in_doubt_is_kept_if_it_became_an_only_copy_before_its_deletion_coul
     for member in [A, B].map(|node| cluster.get_member(node)) {
         cluster.corrupt_block(member, 2000);
     }
-    let repairs = cluster.intercept(Action::Drop, ANY, ANY, match_request!(Repair(_)));
+    let repairs = cluster.intercept(Action::Drop, ANY, ANY, match_request!(Repair { .. }));
     set_capacity(&mut cluster, C, 14 * MIB);
     cluster.run_for(SECOND * 30);
     assert!(cluster.get_progress(old).is_some(), "the only intact copy of block 2000 is deleted");

@@ -56,7 +56,7 @@ fn run_after_replacement(
 /// Starts C, and returns its successor and the rule that holds back that successor's repair.
 fn hold_repair_of_successor(cluster: &mut Cluster) -> (NodeIndex, RuleId) {
     let incoming = cluster.list_voters()[2];
-    let repairs = cluster.intercept(Action::Hold, ANY, &[incoming], match_request!(Repair(_)));
+    let repairs = cluster.intercept(Action::Hold, ANY, &[incoming], match_request!(Repair { .. }));
     cluster.start_node(C);
     cluster.run_until(REPAIR_TIMEOUT, |world| !world.get_matches(repairs).is_empty());
     (incoming, repairs)
@@ -242,7 +242,7 @@ fn a_scrub_repeats_a_repair_that_was_not_stored() {
         cluster.run_for(from_millis(500));
         let member = cluster.get_member(B);
         cluster.corrupt_block(member, X);
-        let repairs = cluster.intercept(Action::Drop, ANY, &[B], match_request!(Repair(_)));
+        let repairs = cluster.intercept(Action::Drop, ANY, &[B], match_request!(Repair { .. }));
         let call = qvol_core::HostCall::StartScrub(cluster.get_config(VOLUME).volume);
         cluster.call_host(B, call).unwrap();
         cluster.run_for(from_millis(1000));

@@ -50,24 +50,24 @@ const PING_KIND: u16 = 1;
 const PONG_KIND: u16 = 2;
 
 define_message_kinds! {
-    16 (address, entry, commit_index, is_space_short):
-        [ToReplica(address, ReplicaRequest::Append { entry, commit_index, is_space_short })]
+    16 (address, entry, commit_index, snapshot_sequence, is_space_short):
+        [ToReplica(address, ReplicaRequest::Append { entry, commit_index, is_space_short, snapshot_sequence })]
     17 (address, version, indexes, stamp, credit):
         [FromReplica(address, ReplicaReply::Ack { version, indexes, stamp, credit })]
     18 (address, lease): [ToReplica(address, ReplicaRequest::Lease(lease))]
     19 (address, report): [FromReplica(address, ReplicaReply::Report(report))]
     20 (address, round): [ToReplica(address, ReplicaRequest::Confirm { round })]
     21 (address, round): [FromReplica(address, ReplicaReply::Confirmed { round })]
-    22 (address, token, commit_index, query):
-        [ToReplica(address, ReplicaRequest::Query { token, commit_index, query })]
-    23 (address, token, is_complete, result):
-        [FromReplica(address, ReplicaReply::QueryResult { token, is_complete, result })]
+    22 (address, token, commit_index, query, snapshot_sequence):
+        [ToReplica(address, ReplicaRequest::Query { token, commit_index, query, snapshot_sequence })]
+    23 (address, token, is_complete, result, snapshot_sequence):
+        [FromReplica(address, ReplicaReply::QueryResult { token, is_complete, result, snapshot_sequence })]
     24 (address, token, versions):
         [FromReplica(address, ReplicaReply::Versions { token, versions })]
-    32 (address, number, kind, offset, length, is_retry, flow, share):
+    32 (address, number, kind, offset, length, is_retry, flow, share, snapshot):
         [ToController(
             address,
-            FrontendMessage::Read { number, kind, offset, length, is_retry, flow, share }
+            FrontendMessage::Read { number, kind, offset, length, is_retry, flow, share, snapshot }
         )]
     33 (address, number, watermark, write, share):
         [ToController(address, FrontendMessage::Write { number, watermark, write, share })]

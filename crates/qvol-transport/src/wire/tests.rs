@@ -42,7 +42,8 @@ fn build_append(is_space_short: bool) -> Frame {
     let address = ReplicaAddress { volume: VolumeId(1), replica: ReplicaId(2), epoch };
     let data = BlockData::new(vec![7; BLOCK_SIZE].into());
     let entry = Entry { epoch, index: 9, operation: Operation::Write { first_block: 6, data } };
-    let request = ReplicaRequest::Append { entry, commit_index: 8, is_space_short };
+    let request =
+        ReplicaRequest::Append { snapshot_sequence: 0, entry, commit_index: 8, is_space_short };
     wrap_message(Message::ToReplica(address, request))
 }
 

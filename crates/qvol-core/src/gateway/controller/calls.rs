@@ -7,7 +7,8 @@ use super::{
     replication::Replication, sessions::Sessions, writer_role::WriterRole,
 };
 use crate::{
-    CallError, CallResult, Message, NodeId, Reply, VolumeCall, VolumeStatus, context::Context,
+    CallError, CallResult, IoError, IoReply, Message, NodeId, Reply, VolumeCall, VolumeStatus,
+    context::Context,
 };
 
 const MAX_CALL_COUNT: usize = 64;
@@ -123,6 +124,7 @@ impl PendingCall {
             VolumeCall::ReconnectGuest(ref name) => {
                 sessions.reconnect_guest(context, replication.get_group(), name).map(|()| true)
             }
+            VolumeCall::ListChanges { .. } => unreachable!("the controller starts a read for it"),
             VolumeCall::Command(_) => {
                 let outcome = self.command.as_mut()?.advance(context, replication, role, sessions);
                 return Some(outcome.transpose()?.map(Reply::Outcome));
@@ -135,6 +137,18 @@ impl PendingCall {
             Ok(false) => None,
             Err(error) => Some(Err(error)),
         }
+    }
+}
+
+/// Returns the answer to [`VolumeCall::ListChanges`].
+pub(super) fn convert_read_result(result: Result<IoReply, IoError>) -> CallResult {
+    match result {
+        Ok(IoReply::Changes(extents)) => Ok(Reply::Changes(extents)),
+        Ok(reply) => {
+            Err(CallError::Refused(format!("expected a list of changes, and got {reply:?}")))
+        }
+        Err(IoError::SnapshotDeleted) => Err(CallError::NotFound),
+        Err(error) => Err(CallError::Refused(error.to_string())),
     }
 }
 

@@ -1,9 +1,9 @@
 //! Runs a [`Command`] as one config change. Only a committed later config decides its outcome.
 
-use super::{replication::Replication, sessions::Sessions, writer_role::WriterRole};
+use super::{replication::Replication, sessions::Sessions, snapshots, writer_role::WriterRole};
 use crate::{
     CallError, ClientRecord, Command, CommandAction, CommandOutcome, DeleteCondition, Refusal,
-    VolumeConfig, WriterState, context::Context,
+    SnapshotId, VolumeConfig, WriterState, context::Context,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -40,7 +40,7 @@ impl PendingCommand {
             return Ok(None);
         }
         let mut draft = VolumeConfig::clone(config);
-        match apply_action(context, replication, role, sessions, action, &mut draft) {
+        match apply_action(context, replication, role, sessions, &self.command, &mut draft) {
             Ok(None) => {}
             Ok(Some(description)) => {
                 let last_command = Some(self.command.to_record());
@@ -68,14 +68,14 @@ fn apply_action(
     replication: &Replication,
     role: &mut WriterRole,
     sessions: &Sessions,
-    action: &CommandAction,
+    command: &Command,
     draft: &mut VolumeConfig,
 ) -> Result<Option<String>, String> {
     let describe = |refusal: Refusal| {
         refusal.describe(&draft.name, |node| context.directory.get_host_name(node))
     };
     let mut change = role.start_change(&draft.writer);
-    let description = match action {
+    let description = match &command.action {
         CommandAction::Delete(condition) => {
             if !may_delete(context, replication, sessions, *condition)? {
                 return Ok(None);
@@ -119,6 +119,27 @@ fn apply_action(
                 None => "regained its plain name".to_owned(),
             }));
         }
+        CommandAction::CreateSnapshot { name } => {
+            let id = SnapshotId(command.id.0);
+            let is_added = snapshots::add_snapshot(context, replication, id, name, draft)?;
+            return Ok(is_added.then(|| format!("created the snapshot {name}")));
+        }
+        CommandAction::DeleteSnapshot(id) => {
+            let name = draft.snapshots.mark_deleted(*id)?;
+            return Ok(Some(format!("deleted the snapshot {name}")));
+        }
+        &CommandAction::RevertToSnapshot { snapshot, deletes_newer, ignores_absent_readers } => {
+            let commit_index = replication.get_log().get_commit_index();
+            let name = draft.snapshots.revert_to(snapshot, commit_index, deletes_newer)?;
+            if !may_revert(context, replication, sessions, ignores_absent_readers)? {
+                return Ok(None);
+            }
+            // It counts as a write, so no late write of an earlier connection follows it.
+            role.numbering.record_write();
+            change = role.start_change(&draft.writer);
+            change.fence_writers();
+            format!("reverted to the snapshot {name}")
+        }
         CommandAction::Cancel => return Ok(None),
     };
     if let Some(writer) = role.finish_change(&draft.writer, change) {
@@ -140,29 +161,58 @@ fn may_delete(
             format!("it has writes through index {last_index}, and the request knew of {index}")
         });
     }
-    let (config, is_forced) = (replication.get_config(), condition == DeleteCondition::NoWriter);
-    if let Some(frontend) = sessions.list_frontends().first().filter(|_| !is_forced) {
+    let writer = &replication.get_config().writer;
+    if condition == DeleteCondition::NoWriter {
+        return check_no_holder(writer).map(|()| true);
+    }
+    is_unused(context, writer, sessions, false)
+}
+
+/// Returns false while it is too early to tell.
+fn may_revert(
+    context: &Context,
+    replication: &Replication,
+    sessions: &Sessions,
+    ignores_absent_readers: bool,
+) -> Result<bool, String> {
+    let writer = &replication.get_config().writer;
+    let is_unused = is_unused(context, writer, sessions, ignores_absent_readers)?;
+    if let Some(successor) = &writer.successor {
+        return Err(format!("a migration to {} is declared", successor.name));
+    }
+    Ok(is_unused && replication.get_log().is_empty())
+}
+
+fn check_no_holder(writer: &WriterState) -> Result<(), String> {
+    let clients = Vec::from_iter(writer.holders.iter().map(|holder| holder.client.to_string()));
+    clients.is_empty().then_some(()).ok_or_else(|| {
+        format!("its writer has not disconnected, and may return ({})", clients.join(", "))
+    })
+}
+
+/// Returns false while it is too early to tell, and an error if a client uses the volume or may return.
+fn is_unused(
+    context: &Context,
+    writer: &WriterState,
+    sessions: &Sessions,
+    ignores_absent_tools: bool,
+) -> Result<bool, String> {
+    if let Some(frontend) = sessions.list_frontends().first() {
         return Err(format!("it is attached on {}", context.directory.get_host_name(*frontend)));
     }
-    let WriterState { holders, readers, .. } = &config.writer;
-    if !holders.is_empty() {
-        let clients = Vec::from_iter(holders.iter().map(|holder| holder.client.to_string()));
-        return Err(format!(
-            "its writer has not disconnected, and may return ({})",
-            clients.join(", ")
-        ));
-    }
-    let mut unrecorded = config.writer.unrecorded_readers.iter().map(|it| it.session);
-    if let Some(session) = unrecorded.find(|it| !sessions.is_live(context.now, *it))
-        && !is_forced
-        && !sessions.is_new(context)
-    {
+    check_no_holder(writer)?;
+    let is_absent = |session| !sessions.is_new(context) && !sessions.is_live(context.now, session);
+    let is_ignored = |session| ignores_absent_tools && is_absent(session);
+    let mut unrecorded =
+        writer.unrecorded_readers.iter().map(|it| it.session).filter(|it| !is_ignored(*it));
+    if let Some(session) = unrecorded.clone().find(|it| is_absent(*it)) {
         let frontend = context.directory.get_host_name(session.frontend);
         return Err(format!("a reader on {frontend} has not disconnected, and may return"));
     }
-    let absent = readers.iter().find(|reader| !sessions.is_live(context.now, reader.session));
+    let mut readers =
+        writer.readers.iter().filter(|it| it.client.is_guest() || !is_ignored(it.session));
     if let Some(ClientRecord { client, session, .. }) =
-        absent.filter(|_| !is_forced && !sessions.is_new(context))
+        readers.clone().find(|it| is_absent(it.session))
     {
         let frontend = context.directory.get_host_name(session.frontend);
         return Err(format!(
@@ -170,5 +220,5 @@ fn may_delete(
         ));
     }
     // The next report of its frontend shows whether a recorded reader is still there.
-    Ok(is_forced || (readers.is_empty() && config.writer.unrecorded_readers.is_empty()))
+    Ok(readers.next().is_none() && unrecorded.next().is_none())
 }

@@ -7,7 +7,9 @@ use super::{
     replication::{Follower, Replication},
     sessions::Sessions,
 };
-use crate::{MemberState, MemberStatus, VolumeState, VolumeStatus, context::Context};
+use crate::{
+    MemberState, MemberStatus, SnapshotUsage, VolumeState, VolumeStatus, context::Context,
+};
 
 /// A controller that has heard no quorum for this long leaves the volume to its members' nodes.
 const RESIGN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -17,6 +19,8 @@ pub(super) struct Health {
     state: VolumeState,
     changed_at: Duration,
     quorum_heard_at: Duration,
+    /// The last that a member has sent.
+    snapshot_usage: Vec<SnapshotUsage>,
 }
 
 fn compute_state(context: &Context, replication: &Replication) -> VolumeState {
@@ -41,7 +45,16 @@ fn compute_state(context: &Context, replication: &Replication) -> VolumeState {
 
 impl Health {
     pub fn new(now: Duration) -> Self {
-        Self { state: VolumeState::Unavailable, changed_at: now, quorum_heard_at: now }
+        Self {
+            state: VolumeState::Unavailable,
+            changed_at: now,
+            quorum_heard_at: now,
+            snapshot_usage: Vec::new(),
+        }
+    }
+
+    pub fn set_snapshot_usage(&mut self, usage: Vec<SnapshotUsage>) {
+        self.snapshot_usage = usage;
     }
 
     pub fn should_resign(&self, context: &Context) -> bool {
@@ -108,6 +121,9 @@ impl Health {
             untagged_writer: None,
             failed_read_count,
             usage: None,
+            snapshot_usage: (self.snapshot_usage.iter().copied())
+                .filter(|usage| config.snapshots.find_by_id(usage.id).is_some())
+                .collect(),
             config,
         })
     }

@@ -17,6 +17,7 @@ mod ranking;
 mod reads;
 mod replication;
 mod sessions;
+mod snapshots;
 mod space_checks;
 mod writer_role;
 mod writes;
@@ -31,16 +32,16 @@ use self::{
     limiter::{Limiter, ReceivedRequest},
     membership::Membership,
     meter::{Meter, Receipt},
-    reads::{ClientRead, HeldReply, Reads},
+    reads::{ClientRead, HeldReply, MemberResult, Reads, Requester},
     replication::{Follower, Replication},
     sessions::Sessions,
     writer_role::WriterRole,
     writes::Writes,
 };
 use crate::{
-    Channel, ControllerMessage, Epoch, FrontendMessage, IoError, IoReply, Location, Member, NodeId,
-    QueryResult, ReadKind, ReplicaReply, SessionAddress, SessionId, SessionReport, VolumeCall,
-    VolumeConfig, VolumeState, VolumeStatus,
+    Channel, ControllerMessage, Epoch, FrontendMessage, IoError, IoReply, Location, Member,
+    Message, NodeId, QueryResult, ReadKind, ReplicaReply, SessionAddress, SessionId, SessionReport,
+    SnapshotId, VolumeCall, VolumeConfig, VolumeState, VolumeStatus,
     context::{Context, Timer},
     flow::Exchange,
     gateway::candidate::Takeover,
@@ -194,28 +195,30 @@ impl Controller {
             Some(ReplicaReply::Confirmed { round }) => {
                 self.confirmations.record_confirmation(context, member, round);
             }
-            Some(ReplicaReply::QueryResult { token, is_complete, result }) => {
+            Some(ReplicaReply::QueryResult { token, is_complete, result, snapshot_sequence }) => {
                 let checks = &mut self.writes.space_checks;
                 if let QueryResult::Extents(extents) = &result
                     && checks.handle_extents(context, member, token, is_complete, extents)
                 {
                     return;
                 }
-                reads.handle_result(context, replication, member, token, is_complete, result);
+                let result = MemberResult { member, token, is_complete, result, snapshot_sequence };
+                reads.handle_result(context, replication, result);
                 self.finish_patches(context);
             }
             Some(ReplicaReply::DiscardChecked { token, is_accepted }) => {
                 self.writes.space_checks.handle_discard_check(member, token, is_accepted)
             }
-            Some(ReplicaReply::Corrupt(blocks)) => {
-                reads.start_repairs(context, replication, [member; 2], blocks)
+            Some(ReplicaReply::Corrupt { blocks, version }) => {
+                reads.start_repairs(context, replication, [member; 2], blocks, version)
             }
-            Some(ReplicaReply::Outdated { blocks, peer }) => {
-                reads.start_repairs(context, replication, [member, peer], blocks)
+            Some(ReplicaReply::Outdated { blocks, peer, version }) => {
+                reads.start_repairs(context, replication, [member, peer], blocks, version)
             }
             Some(ReplicaReply::Verified) if replication.has_progress(context) => {
                 membership::release_lost_voters(context, replication.get_group(), Some(member))
             }
+            Some(ReplicaReply::SnapshotUsage(usage)) => self.health.set_snapshot_usage(usage),
             Some(ReplicaReply::NeedsLease) => {
                 self.activity.record(replication, context.now);
                 replication.send_lease(context, index);
@@ -279,8 +282,37 @@ impl Controller {
         }
     }
 
-    pub fn handle_call(&mut self, context: &Context, from: NodeId, token: u64, call: VolumeCall) {
-        self.calls.add_call(context, &mut self.confirmations, from, token, call);
+    pub fn handle_call(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        token: u64,
+        call: VolumeCall,
+    ) {
+        match call {
+            VolumeCall::ListChanges { snapshot, base, offset } => {
+                self.list_changes(context, Requester::Call { from, token }, snapshot, base, offset)
+            }
+            call => self.calls.add_call(context, &mut self.confirmations, from, token, call),
+        }
+    }
+
+    fn list_changes(
+        &mut self,
+        context: &mut Context,
+        requester: Requester,
+        id: SnapshotId,
+        base: SnapshotId,
+        offset: u64,
+    ) {
+        let Self { replication, reads, confirmations, .. } = self;
+        let config = replication.get_group().get_committed_config();
+        if let Some(config) = config.filter(|_| replication.is_serving()) {
+            let size_bytes = config.snapshots.find_by_id(id).map_or(0, |it| it.size_bytes);
+            let (kind, bytes) = (ReadKind::Changes { base }, offset..size_bytes.max(offset));
+            let read = ClientRead { requester, snapshot: Some(id), kind, bytes };
+            reads.start_client_read(context, replication, confirmations, read);
+        }
     }
 
     pub fn handle_replica_allocated(&mut self, token: u64, result: Result<Member, String>) {
@@ -380,9 +412,10 @@ impl Controller {
             }
             FrontendMessage::Read { is_retry: true, .. }
                 if self.reads.is_pending(session, number) => {}
-            FrontendMessage::Read { kind, offset, length, .. } => {
+            FrontendMessage::Read { kind, offset, length, snapshot, .. } => {
                 let bytes = offset..offset.saturating_add(length);
-                let read = ClientRead { session, number, kind, bytes, receipt };
+                let requester = Requester::Session { session, number, receipt };
+                let read = ClientRead { requester, snapshot, kind, bytes };
                 self.reads.start_client_read(
                     context,
                     &self.replication,
@@ -484,6 +517,7 @@ impl Controller {
         self.finish_patches(context);
         self.send_confirmed_replies(context);
 
+        snapshots::finish_commands(context, &mut self.replication);
         if self.replication.get_group().is_changing_members() || self.calls.get_count() > 0 {
             self.advance_changes(context);
         }
@@ -555,11 +589,18 @@ impl Controller {
         let Self { replication, confirmations, reads, sessions, role, meter, .. } = self;
         let group = replication.get_group();
 
-        for HeldReply { session, number, result, receipt, .. } in reads.take_replies(confirmations)
-        {
-            meter.record_reply(context.now, receipt, false, &result);
-            let reply = ControllerMessage::Reply { number, result };
-            sessions.send_message(context, group, session, reply);
+        for HeldReply { requester, result, .. } in reads.take_replies(confirmations) {
+            match requester {
+                Requester::Session { session, number, receipt } => {
+                    meter.record_reply(context.now, receipt, false, &result);
+                    let reply = ControllerMessage::Reply { number, result };
+                    sessions.send_message(context, group, session, reply);
+                }
+                Requester::Call { from, token } => {
+                    let result = calls::convert_read_result(result);
+                    context.send(from, Message::CallReply { token, result });
+                }
+            }
         }
         role.send_numbers(context, group, sessions, |round| confirmations.is_confirmed(round));
     }
@@ -598,6 +639,7 @@ impl Controller {
         self.sessions.remove_expired(context, self.replication.get_group());
         let absences = self.membership.track_absences(context, self.replication.get_group());
         self.replication.set_elapsed_times(ElapsedTimes { absences });
+        snapshots::finish_commands(context, &mut self.replication);
         self.advance_changes(context);
         self.advance_role(context);
         if self.is_busy() {

@@ -47,6 +47,7 @@ fn get_whole_units(blocks: Range<u64>) -> Range<u64> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Allocation {
     Holes,
+    /// In the live layer, so that an overwrite takes no space.
     Data,
 }
 
@@ -109,7 +110,11 @@ impl Check {
             let request = ReplicaRequest::Query {
                 token: query.token,
                 commit_index: replication.get_log().get_commit_index(),
-                query: Query::Extents(query.blocks.clone()),
+                query: match expected {
+                    Allocation::Holes => Query::Extents(query.blocks.clone()),
+                    Allocation::Data => Query::LiveLayerExtents(query.blocks.clone()),
+                },
+                snapshot_sequence: replication.get_config().snapshots.sequence,
             };
             replication.get_group().send_request(context, member, request);
         }
@@ -179,7 +184,7 @@ impl Check {
             return SpaceVerdict::Wait;
         }
         poll_full_members(context, replication.get_group(), |context, follower| {
-            if follower.has_all_writes(context) {
+            if has_all_live_blocks(context, replication.get_group(), follower) {
                 return Some(true);
             }
             let member = follower.get_member();
@@ -199,7 +204,9 @@ impl Check {
         let group = replication.get_group();
         let verdict = poll_full_members(context, group, |context, follower| {
             // An unaligned end can take a table page, whatever the length of the discard.
-            match follower.has_all_writes(context) || get_whole_units(blocks.clone()) == blocks {
+            match has_all_live_blocks(context, group, follower)
+                || get_whole_units(blocks.clone()) == blocks
+            {
                 true => Some(true),
                 false => self.poll_discard(context, group, follower, blocks.clone()),
             }
@@ -291,6 +298,11 @@ impl Check {
     }
 }
 
+/// Whether the live layer of `follower` has every block that holds data.
+fn has_all_live_blocks(context: &Context, group: &Group, follower: &Follower) -> bool {
+    follower.has_all_writes(context) && group.get_config().snapshots.list_cuts().next().is_none()
+}
+
 /// Decides whether a quorum has space for a write. `poll` returns the answer of a reachable full member.
 fn poll_full_members(
     context: &mut Context,
@@ -326,6 +338,10 @@ impl SpaceChecks {
     pub fn remove_obsolete(&mut self, context: &Context, group: &Group, watermark: u64) {
         self.blocked_since.take_if(|_| !group.is_space_short(context));
         self.checks.retain(|number, _| *number >= watermark);
+    }
+
+    pub fn clear_checks(&mut self) {
+        self.checks.clear();
     }
 
     /// Starts or continues the check of the queued write `number`.

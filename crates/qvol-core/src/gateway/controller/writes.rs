@@ -44,6 +44,8 @@ pub(super) struct Writes {
     /// Only a request's first reply has its receipt.
     replies: VecDeque<(u64, WriteResult, Option<Receipt>)>,
     pub space_checks: SpaceChecks,
+    /// The space checks were made under this [`crate::SnapshotState::sequence`].
+    snapshot_sequence: u64,
 }
 
 /// Returns the session whose writes are admitted, and the `writer_generation` from which they
@@ -190,6 +192,7 @@ impl Writes {
         reads: &mut Reads,
         confirmations: &mut Confirmations,
     ) {
+        self.restart_outdated_checks(replication, reads);
         let group = replication.get_group();
         self.space_checks.remove_obsolete(context, group, self.watermark);
         if !self.has_queued() || !replication.is_serving() || get_admitted_writer(group).is_none() {
@@ -253,6 +256,17 @@ impl Writes {
         waiting.into_iter().rev().for_each(|write| self.queued.push_front(write));
     }
 
+    /// After a cut an overwrite needs space, so each write that has no index is checked again.
+    fn restart_outdated_checks(&mut self, replication: &Replication, reads: &mut Reads) {
+        let sequence = replication.get_config().snapshots.sequence;
+        if std::mem::replace(&mut self.snapshot_sequence, sequence) != sequence {
+            self.space_checks.clear_checks();
+            reads.cancel_patches(&(0..u64::MAX), |number, patch| {
+                self.queued.push_back((number, Write::Patch(patch)));
+            });
+        }
+    }
+
     /// Fails write `number` if it waits for its base, which may take until a host returns.
     pub fn cancel_patch(&mut self, reads: &mut Reads, number: u64) {
         reads.cancel_patches(&(0..u64::MAX), |other, patch| match other == number {
@@ -268,6 +282,7 @@ impl Writes {
         replication: &mut Replication,
         reads: &mut Reads,
     ) {
+        self.restart_outdated_checks(replication, reads);
         while let Some(FinishedPatch { number, patch, base }) = reads.pop_finished_patch() {
             let is_admitted =
                 number >= self.watermark && get_admitted_writer(replication.get_group()).is_some();

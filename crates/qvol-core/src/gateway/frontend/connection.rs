@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::queue::RequestQueue;
 use crate::{
     Access, CloseKind, ConnectionId, ConnectionNumber, Departure, Event, NumberedConnection,
-    context::Context, protocol::session::WRITER_FLOW_BIT,
+    SnapshotId, SnapshotSelector, context::Context, protocol::session::WRITER_FLOW_BIT,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -30,8 +30,10 @@ pub(super) enum HandshakeStep {
     Numbering {
         token: u64,
     },
-    /// Waits for a status, because only a controller knows the volume's size.
-    Numbered,
+    /// Waits for a status, because only a controller knows the volume's size and snapshots.
+    Numbered {
+        snapshot_sequence: u64,
+    },
     /// A guest waits for the config to record its connection.
     Admitting,
 }
@@ -45,11 +47,21 @@ pub(super) enum RenumberingStep {
     Checking(ConnectionNumber),
 }
 
+/// What a connection reads.
+#[derive(Clone, Debug, Hash)]
+pub(super) enum Export {
+    Volume,
+    /// Until the handshake ends.
+    Selected(SnapshotSelector),
+    Snapshot(SnapshotId),
+}
+
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Connection {
     /// Its `number` is the default until the first is issued.
     pub identity: NumberedConnection,
     pub phase: Phase,
+    pub export: Export,
     /// The same for all connections of one client.
     pub client_key: u64,
     pub has_sent_write: bool,
@@ -63,6 +75,7 @@ impl Connection {
         Self {
             identity,
             phase: Phase::Opening { since: now, step: HandshakeStep::Draining },
+            export: Export::Volume,
             client_key,
             has_sent_write: false,
             has_held_role: false,
@@ -72,6 +85,10 @@ impl Connection {
 
     pub fn is_opening(&self) -> bool {
         matches!(self.phase, Phase::Opening { .. })
+    }
+
+    pub fn get_snapshot(&self) -> Option<SnapshotId> {
+        if let Export::Snapshot(id) = self.export { Some(id) } else { None }
     }
 
     pub fn may_write(&self) -> bool {
@@ -99,7 +116,10 @@ impl Connection {
         // Over TCP, a plain connection that has never written may belong to another process.
         let is_same_writer =
             client.get_process().is_some() || (client.is_plain() && self.has_sent_write);
-        !self.is_opening() && client.may_be(&departure.client) && is_same_writer
+        !self.is_opening()
+            && self.get_snapshot().is_none()
+            && client.may_be(&departure.client)
+            && is_same_writer
     }
 
     /// Closes the connection without a reply, so that a client that is still there reconnects.
@@ -115,6 +135,7 @@ impl Connection {
         let is_disconnect = kind == CloseKind::Disconnected;
         let has_ended = match self.phase {
             Phase::Opening { .. } => false,
+            _ if matches!(self.export, Export::Snapshot(_)) => false,
             // It may belong to another process at the address of a writer that has not reconnected.
             _ if client.is_plain() && client.is_remote() && !self.has_sent_write => false,
             _ if client.is_plain() => kind != CloseKind::Lost || self.phase == Phase::Closing,

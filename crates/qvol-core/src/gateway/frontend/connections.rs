@@ -4,15 +4,15 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{
-    connection::{Connection, HandshakeStep, Phase, RenumberingStep},
+    connection::{Connection, Export, HandshakeStep, Phase, RenumberingStep},
     departures::Departures,
-    queue::RequestQueue,
+    queue::{RequestQueue, RequestSource},
     restart::{SavedConnection, SavedDeparture},
 };
 use crate::{
     Access, ClientId, CloseKind, ConnectedClient, ConnectionId, ConnectionNumber, Departure, Event,
-    IoError, MAX_CLIENT_COUNT, NumberedConnection, OpenedVolume, Refusal, SessionId, SessionReport,
-    VolumeConfig, context::Context,
+    IoError, MAX_CLIENT_COUNT, NumberedConnection, OpenError, OpenedVolume, Refusal, SessionId,
+    SessionReport, SnapshotSelector, VolumeConfig, context::Context,
 };
 
 /// The config that a controller has last sent to `session`.
@@ -37,6 +37,17 @@ impl RoleView<'_> {
     }
 }
 
+/// Resolves the snapshot that `export` selects, if any.
+fn open_export(config: &VolumeConfig, export: &mut Export) -> Result<OpenedVolume, OpenError> {
+    let VolumeConfig { volume, size_bytes, .. } = *config;
+    let Export::Selected(selector) = export else {
+        return Ok(OpenedVolume { volume, size_bytes, snapshot: None });
+    };
+    let snapshot = config.snapshots.find_by_selector(selector).ok_or(OpenError::UnknownSnapshot)?;
+    *export = Export::Snapshot(snapshot.id);
+    Ok(OpenedVolume { volume, size_bytes: snapshot.size_bytes, snapshot: Some(snapshot.id) })
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Connections {
     connections: BTreeMap<ConnectionId, Connection>,
@@ -48,10 +59,18 @@ pub(super) struct Connections {
 }
 
 impl Connections {
-    pub fn add(&mut self, now: Duration, id: ConnectionId, identity: NumberedConnection) {
+    pub fn add(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        identity: NumberedConnection,
+        snapshot: Option<SnapshotSelector>,
+    ) {
         let sibling = self.connections.values().find(|it| it.identity.client == identity.client);
         let client_key = sibling.map_or(id.0, |sibling| sibling.client_key);
-        self.connections.insert(id, Connection::new(identity, client_key, now));
+        let export = snapshot.map_or(Export::Volume, Export::Selected);
+        self.connections
+            .insert(id, Connection { export, ..Connection::new(identity, client_key, now) });
         self.is_changed = true;
     }
 
@@ -124,15 +143,16 @@ impl Connections {
         self.connections.entry(id).and_modify(|connection| connection.is_draining = true);
     }
 
-    /// Returns the flow of a request of connection `id` if it goes into the queue, or its error.
+    /// Returns the source of a request of connection `id` if it goes into the queue, or its error.
     pub fn admit_request(
         &mut self,
         id: ConnectionId,
         is_write: bool,
-    ) -> Result<Option<u64>, IoError> {
+    ) -> Result<Option<RequestSource>, IoError> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(None) };
         match connection.phase {
             Phase::Deleted => return Err(IoError::Deleted),
+            _ if is_write && connection.get_snapshot().is_some() => return Err(IoError::ReadOnly),
             Phase::Open(Access::Refused(_)) => return Err(IoError::NotWriter),
             Phase::Open(Access::ReadOnly(_)) if is_write => return Err(IoError::NotWriter),
             Phase::Opening { .. } | Phase::Closing => return Ok(None),
@@ -140,11 +160,18 @@ impl Connections {
         }
         connection.has_sent_write |= is_write;
         self.is_changed |= is_write && !connection.may_write();
-        Ok(Some(connection.get_flow()))
+        let (flow, snapshot) = (connection.get_flow(), connection.get_snapshot());
+        Ok(Some(RequestSource { connection: id, flow, snapshot }))
     }
 
     /// Takes the first answer to `token`. A repeated request gets another number.
-    pub fn set_number(&mut self, context: &mut Context, token: u64, number: ConnectionNumber) {
+    pub fn set_number(
+        &mut self,
+        context: &mut Context,
+        token: u64,
+        number: ConnectionNumber,
+        snapshot_sequence: u64,
+    ) {
         let mut connections = self.connections.iter_mut();
         let Some((id, connection)) =
             connections.find(|(_, it)| it.get_number_token() == Some(token))
@@ -152,7 +179,8 @@ impl Connections {
             return;
         };
         if let Phase::Opening { step, .. } = &mut connection.phase {
-            (*step, connection.identity.number) = (HandshakeStep::Numbered, number);
+            (*step, connection.identity.number) =
+                (HandshakeStep::Numbered { snapshot_sequence }, number);
         } else {
             connection.phase = Phase::Renumbering(RenumberingStep::Checking(number));
             context.events.push_back(Event::CheckSocket { connection: *id });
@@ -321,23 +349,28 @@ impl Connections {
             needs_access = self.departures.list_reported().next().is_some();
             self.start_numbering(context, view);
         }
-        for (&id, Connection { identity, phase, .. }) in &mut self.connections {
+        for (&id, Connection { identity, phase, export, .. }) in &mut self.connections {
             let Phase::Opening { since, step } = phase else { continue };
             let writer = &view.config.writer;
             let is_finished = match step {
-                HandshakeStep::Numbered if status_at < Some(*since) => false,
-                HandshakeStep::Numbered if identity.client.is_guest() => {
+                HandshakeStep::Numbered { .. } if status_at < Some(*since) => false,
+                HandshakeStep::Numbered { snapshot_sequence }
+                    if view.config.snapshots.sequence < *snapshot_sequence =>
+                {
+                    false
+                }
+                HandshakeStep::Numbered { .. } if identity.client.is_guest() => {
                     *step = HandshakeStep::Admitting;
                     false
                 }
-                HandshakeStep::Numbered => true,
+                HandshakeStep::Numbered { .. } => true,
                 HandshakeStep::Admitting => writer.has_connection(identity.number),
                 HandshakeStep::Draining | HandshakeStep::Numbering { .. } => false,
             };
             if is_finished {
-                (*phase, needs_access) = (Phase::Open(Access::Claim), true);
-                let VolumeConfig { volume, size_bytes, .. } = *view.config;
-                let result = Ok(OpenedVolume { volume, size_bytes });
+                let result = open_export(view.config, export);
+                *phase = if result.is_ok() { Phase::Open(Access::Claim) } else { Phase::Closing };
+                needs_access = true;
                 context.events.push_back(Event::Opened { connection: id, result });
             }
         }

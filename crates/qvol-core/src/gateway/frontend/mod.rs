@@ -20,7 +20,8 @@ use self::session::Session;
 use crate::{
     AttachmentStatus, ClientCheck, ClientId, ClientState, ClientStates, CloseKind, ConnectionId,
     ControllerMessage, Event, FrontendMessage, IoRequest, MAX_CLIENT_COUNT, Message, NodeId,
-    NumberedConnection, SessionAddress, VolumeConfig, VolumeId, Weight, context::Context,
+    NumberedConnection, SessionAddress, SnapshotSelector, SnapshotState, VolumeConfig, VolumeId,
+    Weight, context::Context,
 };
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -38,11 +39,12 @@ impl Frontend {
         context: &mut Context,
         id: ConnectionId,
         identity: NumberedConnection,
+        snapshot: Option<SnapshotSelector>,
         config: Arc<VolumeConfig>,
     ) {
         let volume = config.volume;
         let session = self.sessions.entry(volume).or_insert_with(|| Session::new(context, config));
-        session.add_connection(context, id, identity);
+        session.add_connection(context, id, identity, snapshot);
         self.connections.insert(id, volume);
         self.dirty.insert(volume);
     }
@@ -183,6 +185,10 @@ impl Frontend {
         let answer = ClientStates { asked_at, incarnation, machine, states, plain_session };
         context
             .send(next_hop, Message::ToController(address, FrontendMessage::ClientStates(answer)));
+    }
+
+    pub fn get_snapshots(&self, volume: VolumeId) -> Option<&SnapshotState> {
+        self.sessions.get(&volume).map(Session::get_snapshots)
     }
 
     pub fn get_weight(&self, volume: VolumeId) -> Option<Weight> {

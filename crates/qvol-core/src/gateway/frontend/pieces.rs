@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::{
     BLOCK_BYTES, BLOCK_SIZE, BlockData, ConnectionId, IoError, IoReply, IoRequest,
-    MAX_ENTRY_BLOCKS, Operation, Patch, ReadKind, RequestShare, Segment, Write,
+    MAX_ENTRY_BLOCKS, Operation, Patch, ReadKind, RequestShare, Segment, SnapshotId, Write,
 };
 
 const MAX_PIECE_BYTES: u64 = MAX_ENTRY_BLOCKS * BLOCK_BYTES;
@@ -18,6 +18,7 @@ pub(super) struct ReadPiece {
     /// The piece's position among those of its request.
     pub index: usize,
     pub kind: ReadKind,
+    pub snapshot: Option<SnapshotId>,
     pub bytes: Range<u64>,
     pub flow: u64,
     pub share: PieceShare,
@@ -116,6 +117,7 @@ pub(super) fn check_range(request: &IoRequest, size_bytes: u64) -> Option<Range<
         IoRequest::Write { offset, data } => (*offset, data.len() as u64),
         IoRequest::Read { offset, length }
         | IoRequest::Zero { offset, length }
+        | IoRequest::Changes { offset, length, .. }
         | IoRequest::Extents { offset, length } => (*offset, *length),
     };
     let end = offset.checked_add(length).filter(|end| length > 0 && *end <= size_bytes)?;

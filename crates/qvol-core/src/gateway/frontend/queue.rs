@@ -11,7 +11,7 @@ use super::pieces::{
 };
 use crate::{
     BLOCK_BYTES, ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind,
-    Weight, Write, context::Context, flow::Scheduler, is_overlapping,
+    SnapshotId, Weight, Write, context::Context, flow::Scheduler, is_overlapping,
     protocol::session::WRITER_FLOW_BIT, timing::RETRANSMIT_INTERVAL,
 };
 
@@ -20,6 +20,14 @@ const WINDOW_BYTES: u64 = 4 << 20;
 const WINDOW_COUNT: usize = 256;
 /// Outlasts the next check of a dropped request, which shows whether it was dropped again.
 const DROP_TIMEOUT: Duration = RETRANSMIT_INTERVAL.saturating_mul(2);
+
+/// The connection that a request comes from.
+#[derive(Clone, Copy)]
+pub(super) struct RequestSource {
+    pub connection: ConnectionId,
+    pub flow: u64,
+    pub snapshot: Option<SnapshotId>,
+}
 
 #[derive(Clone, Debug, Hash)]
 struct InFlight<Piece> {
@@ -124,7 +132,8 @@ impl ReadPiece {
     fn to_message(&self, number: u64, is_retry: bool, now: Duration) -> FrontendMessage {
         let (offset, length) = (self.bytes.start, self.bytes.end - self.bytes.start);
         let (kind, flow, share) = (self.kind, self.flow, self.share.to_wire(now));
-        FrontendMessage::Read { number, kind, offset, length, is_retry, flow, share }
+        let snapshot = self.snapshot;
+        FrontendMessage::Read { number, kind, offset, length, is_retry, flow, share, snapshot }
     }
 }
 
@@ -153,8 +162,7 @@ impl RequestQueue {
     pub fn submit(
         &mut self,
         context: &mut Context,
-        connection: ConnectionId,
-        flow: u64,
+        RequestSource { connection, flow, snapshot }: RequestSource,
         cookie: u64,
         io: IoRequest,
         size_bytes: u64,
@@ -175,12 +183,15 @@ impl RequestQueue {
                 ReadKind::Data => {
                     PieceShare::new(bytes.end == end, bytes.end - bytes.start, context.now)
                 }
-                ReadKind::Extents => PieceShare::new(false, 0, context.now),
+                ReadKind::Extents | ReadKind::Changes { .. } => {
+                    PieceShare::new(false, 0, context.now)
+                }
             };
             let piece = ReadPiece {
                 request: id,
                 index: request.unanswered_count,
                 kind,
+                snapshot,
                 bytes,
                 flow,
                 share,
@@ -202,6 +213,7 @@ impl RequestQueue {
                 split_read(bytes).for_each(|bytes| queue_read(ReadKind::Data, bytes))
             }
             IoRequest::Extents { .. } => queue_read(ReadKind::Extents, bytes),
+            IoRequest::Changes { base, .. } => queue_read(ReadKind::Changes { base }, bytes),
             IoRequest::Write { .. } | IoRequest::Zero { .. } => {
                 let data = if let IoRequest::Write { data, .. } = io { Some(data) } else { None };
                 let has_data = data.is_some();
@@ -472,7 +484,8 @@ mod tests {
         let mut context = Context::new(NodeId::from_name("a"), Settings::default(), 0, directory);
         let mut queue = RequestQueue::default();
         let mut list_started_kinds = |flow, request| {
-            queue.submit(&mut context, ConnectionId(1), flow, 0, request, 1 << 30);
+            let source = RequestSource { connection: ConnectionId(1), flow, snapshot: None };
+            queue.submit(&mut context, source, 0, request, 1 << 30);
             let mut kinds = Vec::new();
             queue.start_reads(Duration::ZERO, |message| {
                 if let FrontendMessage::Read { kind, .. } = message {

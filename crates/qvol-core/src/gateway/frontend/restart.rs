@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Frontend,
-    connection::{Connection, Phase},
+    connection::{Connection, Export, Phase},
     session::Session,
 };
 use crate::{
     Access, ConnectionId, Departure, Epoch, Incarnation, MachineId, NodeId, NumberedConnection,
-    SessionId, VolumeConfig, context::Context,
+    SessionId, SnapshotId, VolumeConfig, context::Context,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +52,8 @@ pub(super) struct SavedConnection {
     has_sent_write: bool,
     has_held_role: bool,
     is_draining: bool,
+    #[serde(default)]
+    snapshot: Option<SnapshotId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,8 +67,15 @@ impl SavedConnection {
     /// Returns `None` unless the connection takes requests. One that waits for a new number is saved
     /// with its old one, and its next write asks again.
     pub fn new(id: ConnectionId, connection: &Connection) -> Option<Self> {
-        let Connection { identity, phase, client_key, has_sent_write, has_held_role, is_draining } =
-            connection.clone();
+        let Connection {
+            identity,
+            phase,
+            client_key,
+            has_sent_write,
+            has_held_role,
+            is_draining,
+            export: _,
+        } = connection.clone();
         (!matches!(phase, Phase::Opening { .. } | Phase::Closing)).then_some(Self {
             id: id.0,
             identity,
@@ -75,6 +84,7 @@ impl SavedConnection {
             has_sent_write,
             has_held_role,
             is_draining,
+            snapshot: connection.get_snapshot(),
         })
     }
 
@@ -82,8 +92,16 @@ impl SavedConnection {
     pub fn restore(self) -> (ConnectionId, Connection) {
         let Self { identity, client_key, has_sent_write, has_held_role, is_draining, .. } = self;
         let phase = if self.is_deleted { Phase::Deleted } else { Phase::Open(Access::Claim) };
-        let connection =
-            Connection { identity, phase, client_key, has_sent_write, has_held_role, is_draining };
+        let export = self.snapshot.map_or(Export::Volume, Export::Snapshot);
+        let connection = Connection {
+            export,
+            identity,
+            phase,
+            client_key,
+            has_sent_write,
+            has_held_role,
+            is_draining,
+        };
         (ConnectionId(self.id), connection)
     }
 }

@@ -12,7 +12,8 @@ use super::{
 use crate::{
     AttachmentStatus, ClientId, CloseKind, ConnectionId, ControllerMessage, Epoch, Event,
     FrontendMessage, IoRequest, Location, Message, NodeId, NumberedConnection, SessionAddress,
-    SessionId, SessionReport, SessionStatus, VolumeConfig, VolumeLocation, Weight,
+    SessionId, SessionReport, SessionStatus, SnapshotSelector, SnapshotState, VolumeConfig,
+    VolumeLocation, Weight,
     context::{Context, Timer},
     flow::Backoff,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
@@ -137,8 +138,9 @@ impl Session {
         context: &Context,
         id: ConnectionId,
         identity: NumberedConnection,
+        snapshot: Option<SnapshotSelector>,
     ) {
-        self.connections.add(context.now, id, identity);
+        self.connections.add(context.now, id, identity, snapshot);
         self.last_report = None;
     }
 
@@ -156,8 +158,8 @@ impl Session {
         request: IoRequest,
     ) {
         match self.connections.admit_request(id, request.is_write()) {
-            Ok(Some(flow)) => {
-                self.queue.submit(context, id, flow, cookie, request, self.config.size_bytes)
+            Ok(Some(source)) => {
+                self.queue.submit(context, source, cookie, request, self.config.size_bytes)
             }
             Ok(None) => {}
             Err(error) => context.events.push_back(Event::Completed {
@@ -232,8 +234,8 @@ impl Session {
                 self.queue.mark_dropped(context.now, number);
                 self.needs_retransmit = true;
             }
-            ControllerMessage::Numbered { token, number } => {
-                self.connections.set_number(context, token, number)
+            ControllerMessage::Numbered { token, number, snapshot_sequence } => {
+                self.connections.set_number(context, token, number, snapshot_sequence)
             }
             ControllerMessage::Refused { connection, refusal } => {
                 let view = RoleView { session: self.id, config: &self.config };
@@ -520,6 +522,10 @@ impl Session {
         {
             self.send_report(context, report);
         }
+    }
+
+    pub fn get_snapshots(&self) -> &SnapshotState {
+        &self.config.snapshots
     }
 
     pub fn get_weight(&self) -> Weight {

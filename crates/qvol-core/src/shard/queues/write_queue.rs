@@ -47,6 +47,8 @@ pub(crate) struct ReceivedChunk {
     pub is_complete: bool,
     pub runs: Vec<BlockRun>,
     pub next_block: u64,
+    /// See [`crate::ReplicaReply::QueryResult`].
+    pub snapshot_sequence: Option<u64>,
 }
 
 impl Work {

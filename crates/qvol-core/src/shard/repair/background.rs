@@ -85,6 +85,7 @@ impl<S: Storage> ReplicaSet<S> {
         if let ReplicaReply::QueryResult {
             is_complete,
             result: QueryResult::Changes { runs, next_block },
+            snapshot_sequence,
             ..
         } = reply
         {
@@ -97,6 +98,7 @@ impl<S: Storage> ReplicaSet<S> {
                 is_complete,
                 runs: runs.into_iter().flat_map(BlockRun::into_copies).collect(),
                 next_block,
+                snapshot_sequence,
             };
             self.disk.writes.push_chunk(chunk, context.now);
         } else if let Some(resync) = &mut target.resync {

@@ -1,11 +1,14 @@
 //! Compares the versions and checksums of two replicas, while both take writes.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::BTreeSet,
+    ops::{Range, RangeInclusive},
+};
 
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{BLOCK_SIZE, BlockChecksum, BlockContent, BlockRun, LogIndex};
+use crate::{BLOCK_SIZE, BlockChecksum, BlockContent, BlockRun, LIVE_CUT, LogIndex};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum ContentDigest {
@@ -68,7 +71,10 @@ pub struct VersionList {
     blocks: Range<u64>,
     /// From before the blocks were read, so they reflect every write through it.
     complete_index: LogIndex,
+    /// Those of different layers overlap.
     digests: Vec<(Range<u64>, BlockDigest)>,
+    /// See [`crate::ReplicaReply::QueryResult`].
+    pub(crate) snapshot_sequence: Option<u64>,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -111,7 +117,7 @@ impl VersionList {
                 }
             }
         }
-        Self { blocks, complete_index, digests }
+        Self { blocks, complete_index, digests, snapshot_sequence: None }
     }
 
     pub(crate) fn get_blocks(&self) -> Range<u64> {
@@ -130,11 +136,13 @@ impl VersionList {
     /// `own` is one unconfirmed block.
     pub(crate) fn get_testimony(&self, own: &BlockRun) -> Testimony {
         let block = own.first_block;
-        let index = self.digests.partition_point(|(blocks, _)| blocks.end <= block);
+        let is_copy = |(blocks, (version, _)): &&(Range<u64>, BlockDigest)| {
+            *version == own.version && blocks.contains(&block)
+        };
         let own_checksum = own.get_data().map(|data| BlockChecksum::compute(&data.bytes));
-        match self.digests.get(index).filter(|(blocks, _)| blocks.contains(&block)) {
+        match self.digests.iter().find(is_copy) {
             _ if !self.blocks.contains(&block) => Testimony::Unknown,
-            Some(&(_, (version, digest))) if version == own.version => match digest {
+            Some(&(_, (_, digest))) => match digest {
                 ContentDigest::Unreadable => Testimony::Unknown,
                 ContentDigest::Corrupt => Testimony::NoCopy,
                 _ if digest.get_checksum() != own_checksum => Testimony::Contradiction,
@@ -142,7 +150,7 @@ impl VersionList {
                 ContentDigest::Unconfirmed { .. } => Testimony::Independent,
                 ContentDigest::Checksum(_) | ContentDigest::Zero => Testimony::Confirmation,
             },
-            _ => Testimony::NoCopy,
+            None => Testimony::NoCopy,
         }
     }
 
@@ -150,12 +158,24 @@ impl VersionList {
         16 * self.digests.len()
     }
 
-    /// Compares the blocks that both lists cover.
+    /// Compares the blocks that both lists cover, in a volume without snapshots.
     pub(crate) fn find_differences(&self, other: &Self) -> Differences {
+        self.find_layer_differences(other, 1..=LIVE_CUT)
+    }
+
+    /// Compares the blocks that both lists cover, in the layer that spans `versions`.
+    pub(crate) fn find_layer_differences(
+        &self,
+        other: &Self,
+        versions: RangeInclusive<LogIndex>,
+    ) -> Differences {
         let start = self.blocks.start.max(other.blocks.start);
         let end = self.blocks.end.min(other.blocks.end);
         let [own_digests, other_digests] = [self, other].map(|list| {
-            let digests = list.digests.iter().filter(|(blocks, _)| !blocks.is_empty());
+            let digests = list
+                .digests
+                .iter()
+                .filter(|(blocks, (version, _))| !blocks.is_empty() && versions.contains(version));
             RangeMap::from_iter(digests.cloned())
         });
         let ranges = own_digests.iter().chain(other_digests.iter()).map(|(blocks, _)| blocks);
@@ -174,7 +194,11 @@ impl VersionList {
             {
                 differences.repairable.insert(*first_block..*end_block);
             }
-            if contents == [ContentDigest::Zero; 2] || contents.iter().any(|it| it.is_corrupt()) {
+            // Without a version, a block shows a lower layer.
+            let may_show_data = *versions.start() > 1 && own_version.min(other_version) == 0;
+            if (contents == [ContentDigest::Zero; 2] && !may_show_data)
+                || contents.iter().any(|it| it.is_corrupt())
+            {
                 continue;
             }
             let older = if own_version < other_version { self } else { other };

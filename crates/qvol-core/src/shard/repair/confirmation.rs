@@ -285,10 +285,9 @@ impl Confirmer {
             let bytes = ((disputed.end - disputed.start) * BLOCK_BYTES).min(CHUNK_BYTES.into());
             self.charge_bytes(context, disk, bytes * CONTROLLER_COST_FACTOR);
             let address = replica.get_address();
-            context.send(
-                address.epoch,
-                Message::FromReplica(address, ReplicaReply::Corrupt(disputed)),
-            );
+            // The data of an earlier release precedes every snapshot.
+            let reply = ReplicaReply::Corrupt { blocks: disputed, version: 1 };
+            context.send(address.epoch, Message::FromReplica(address, reply));
         } else if is_clear {
             replica.clear_unconfirmed_blocks(disk, blocks.clone());
         }

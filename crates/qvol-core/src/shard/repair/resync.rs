@@ -33,6 +33,8 @@ struct Chunk {
     max_bytes: u32,
     unanswered: Vec<ReplicaId>,
     is_quorum: bool,
+    /// The replica's own, at the request.
+    snapshot_sequence: u64,
     /// Every source that has answered has scanned at least this far.
     next_block: u64,
 }
@@ -183,6 +185,7 @@ impl Replica {
         disk: &Disk<impl Storage>,
         throttle: &mut Throttle,
     ) {
+        let snapshot_sequence = self.get_snapshot_sequence();
         let (Some(resync), Some(progress)) = (&mut self.resync, disk.storage.get_progress(self.id))
         else {
             return;
@@ -212,6 +215,7 @@ impl Replica {
             max_bytes,
             unanswered: resync.get_sources().iter().map(|source| source.replica).collect(),
             is_quorum: resync.order.is_quorum,
+            snapshot_sequence,
             next_block: blocks.end,
         });
         // Versions above the cursor's commit index are copied too: such a block may hide a missing
@@ -223,6 +227,7 @@ impl Replica {
             commit_index: resync.cursor.commit_index,
             query: Query::Changes { blocks, excluded_versions, max_bytes, omits_data },
             complete_copies: resync.get_ranked_copies(&self.resync_history),
+            snapshot_sequence,
         };
         for source in resync.get_sources() {
             context.send_to_replica(
@@ -239,10 +244,18 @@ impl Replica {
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        ReceivedChunk { token, source, is_complete, runs, next_block, .. }: ReceivedChunk,
+        ReceivedChunk { token, source, is_complete, runs, next_block, snapshot_sequence, .. }: ReceivedChunk,
     ) {
-        if self.resync.as_ref().and_then(|resync| resync.get_requested_bytes(token)).is_none() {
+        let own_sequence = self.get_snapshot_sequence();
+        let Some(resync) = &mut self.resync else { return };
+        let Some(chunk) = resync.chunk.as_ref().filter(|chunk| chunk.token == token) else {
             return;
+        };
+        // Under other layers, the source or this replica would drop a version that the other keeps.
+        if snapshot_sequence != Some(own_sequence)
+            || (chunk.is_quorum && chunk.snapshot_sequence != own_sequence)
+        {
+            return resync.postpone(context);
         }
         self.report_corrupt_blocks(context, &runs, BlockRun::is_corrupt);
         self.record_corrupt_blocks(disk, &runs);

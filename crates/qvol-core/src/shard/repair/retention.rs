@@ -10,9 +10,9 @@ use crate::shard::{
     repair::confirmation::ConfirmationState,
 };
 use crate::{
-    BlockContent, BlockRun, Endpoint, MAX_ENTRY_BLOCKS, Query, ReplicaAddress, ReplicaCondition,
-    ReplicaReply, ReplicaRequest, RetainedReplica, Storage, VolumeConfig, WalPosition,
-    block::limit_range_count, flow::Backoff, is_overlapping, is_valid_range,
+    BlockContent, BlockRun, Endpoint, LIVE_CUT, LogIndex, MAX_ENTRY_BLOCKS, Query, ReplicaAddress,
+    ReplicaCondition, ReplicaReply, ReplicaRequest, RetainedReplica, Storage, VolumeConfig,
+    WalPosition, block::limit_range_count, flow::Backoff, is_overlapping, is_valid_range,
 };
 
 /// Keeps the replica's record within its size limit. Beyond this, the closest ranges merge.
@@ -63,7 +63,8 @@ impl Replica {
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) -> Option<ReplicaReply> {
-        let ReplicaRequest::ReadRetained { token, blocks, config, commit_index } = request else {
+        let ReplicaRequest::ReadRetained { token, blocks, config, commit_index, version } = request
+        else {
             return Some(ReplicaReply::Lost);
         };
         if self.record.condition == ReplicaCondition::Diverged
@@ -75,15 +76,31 @@ impl Replica {
         if is_valid_range(&blocks) && blocks.end - blocks.start <= MAX_ENTRY_BLOCKS {
             let tail = disk.storage.get_tail(self.id).into_iter().filter(|entry| {
                 entry.index <= commit_index
+                    && !config.snapshots.dead_ranges.contains(&entry.index)
                     && config.find_epoch(entry.index) == Some(entry.epoch)
                     && entry.operation.is_well_formed()
                     && is_overlapping(&entry.operation.get_blocks(), &blocks)
             });
             let tail_runs = tail.map(BlockRun::from).collect();
             let owner = QueryOwner::Repair { node, address, token, config, tail_runs };
-            disk.start_query(context, self.id, self.get_weight(), Query::Blocks(blocks), owner);
+            let query = self.build_layer_query(disk, blocks, version);
+            disk.start_query(context, self.id, self.get_weight(), query, owner);
         }
         None
+    }
+
+    /// Returns the read of `blocks` at this replica's first cut that includes `version`.
+    pub fn build_layer_query(
+        &self,
+        disk: &Disk<impl Storage>,
+        blocks: Range<u64>,
+        version: LogIndex,
+    ) -> Query {
+        let layers = disk.storage.get_layers(self.id);
+        Query::new_blocks(
+            blocks,
+            layers.map_or(LIVE_CUT, |it| *it.get_layer_versions(version).end()),
+        )
     }
 
     /// Replaces each run that is not in the history of `config` with unwritten blocks, which lose any

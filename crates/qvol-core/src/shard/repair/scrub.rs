@@ -14,9 +14,10 @@ use crate::shard::{
     replicas::Replicas,
 };
 use crate::{
-    BLOCK_BYTES, BlockRun, Endpoint, IncidentKind, LogIndex, MAX_ENTRY_BLOCKS, Member, Message,
-    Query, QueryResult, REPLICA_COUNT, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest,
-    Storage, StorageError, is_valid_range, timing::HOUSEKEEPING_INTERVAL,
+    BLOCK_BYTES, BlockRun, Endpoint, IncidentKind, LIVE_CUT, LogIndex, MAX_ENTRY_BLOCKS, Member,
+    Message, Query, QueryResult, REPLICA_COUNT, ReplicaAddress, ReplicaId, ReplicaReply,
+    ReplicaRequest, Storage, StorageError, is_valid_range,
+    protocol::snapshots::SnapshotStateVersion, timing::HOUSEKEEPING_INTERVAL,
 };
 
 /// No larger than a guest's read, for which a light guest may have to wait too.
@@ -74,11 +75,12 @@ impl ScrubJob {
 #[derive(Clone, Debug, Hash)]
 enum Step {
     /// The fields are the replica's values at the start of the query.
-    Reading { copy_count: u64, complete_index: LogIndex },
+    Reading { copy_count: u64, complete_index: LogIndex, snapshots: SnapshotStateVersion },
     Comparing {
         token: u64,
         peer: Member,
         versions: VersionList,
+        snapshots: SnapshotStateVersion,
         corrupt_count: u64,
         started_at: Duration,
     },
@@ -207,6 +209,17 @@ impl Replica {
         peer: Member,
         differences: &Differences,
     ) {
+        self.report_layer_differences(context, peer, differences, LIVE_CUT);
+    }
+
+    /// As [`Self::report_differences`], for the layer of `version`.
+    fn report_layer_differences(
+        &self,
+        context: &mut Context,
+        peer: Member,
+        differences: &Differences,
+        version: LogIndex,
+    ) {
         let address = self.get_address();
         for (blocks, finding) in [
             (
@@ -231,7 +244,7 @@ impl Replica {
                     ..blocks.end.next_multiple_of(MAX_ENTRY_BLOCKS)
             });
         for blocks in RangeSet::from_iter(pieces) {
-            let reply = ReplicaReply::Outdated { blocks, peer };
+            let reply = ReplicaReply::Outdated { blocks, peer, version };
             context.send(address.epoch, Message::FromReplica(address, reply));
         }
     }
@@ -249,8 +262,15 @@ impl Replica {
         if is_valid_range(&blocks) {
             let first_block = blocks.start;
             let complete_index = disk.get_indexes(self.id).1;
-            let owner =
-                QueryOwner::Comparison { node, address, token, first_block, complete_index };
+            let snapshots = self.get_snapshot_state_version();
+            let owner = QueryOwner::Comparison {
+                node,
+                address,
+                token,
+                first_block,
+                complete_index,
+                snapshots,
+            };
             // The read queue charges a query its `max_bytes`.
             let range_bytes = (blocks.end - blocks.start) * BLOCK_BYTES;
             let query = build_query(blocks, range_bytes.min(MAX_CHUNK_BYTES.into()) as u32);
@@ -312,7 +332,8 @@ impl Scrubber {
             QueryOwner::Scrubber,
         ) {
             self.budget.postpone(context.now);
-            self.running = Some((job, Step::Reading { copy_count, complete_index }));
+            let snapshots = replica.get_snapshot_state_version();
+            self.running = Some((job, Step::Reading { copy_count, complete_index, snapshots }));
         } else {
             self.retry_job(context, job);
         }
@@ -325,7 +346,8 @@ impl Scrubber {
         replicas: &mut Replicas,
         result: Result<QueryResult, StorageError>,
     ) {
-        let Some((mut job, Step::Reading { copy_count, complete_index })) = self.running.take()
+        let Some((mut job, Step::Reading { copy_count, complete_index, snapshots })) =
+            self.running.take()
         else {
             return;
         };
@@ -342,7 +364,10 @@ impl Scrubber {
         }
         let address = replica.get_address();
         let renewed_runs = Vec::from_iter(runs.iter().filter_map(BlockRun::renew_weak_checksums));
-        if !renewed_runs.is_empty() && !disk.storage.get_space().is_full {
+        if !renewed_runs.is_empty()
+            && !disk.storage.get_space().is_full
+            && snapshots == replica.get_snapshot_state_version()
+        {
             // A disk that refuses them gets them from the next scrub.
             _ = disk.storage.repair_blocks(job.replica, renewed_runs);
         }
@@ -363,8 +388,14 @@ impl Scrubber {
         let versions = VersionList::new(blocks.clone(), complete_index, &runs);
         let request = ReplicaRequest::ListVersions { token, blocks };
         context.send_to_replica(address.volume, address.epoch, peer, request);
-        let step =
-            Step::Comparing { token, peer, versions, corrupt_count, started_at: context.now };
+        let step = Step::Comparing {
+            token,
+            peer,
+            versions,
+            snapshots,
+            corrupt_count,
+            started_at: context.now,
+        };
         self.running = Some((job, step));
     }
 
@@ -377,7 +408,7 @@ impl Scrubber {
         peer_versions: &VersionList,
     ) {
         let is_awaited = |(_, step): &mut (ScrubJob, Step)| matches!(step, Step::Comparing { token, .. } if *token == reply_token);
-        let Some((mut job, Step::Comparing { peer, versions, corrupt_count, .. })) =
+        let Some((mut job, Step::Comparing { peer, versions, snapshots, corrupt_count, .. })) =
             self.running.take_if(is_awaited)
         else {
             return;
@@ -385,10 +416,27 @@ impl Scrubber {
         let Some(replica) = replicas.get(&job.replica).filter(|replica| replica.is_intact()) else {
             return;
         };
-        let differences = versions.find_differences(peer_versions);
-        replica.report_differences(context, peer, &differences);
-        let outdated_count: u64 =
-            differences.outdated.iter().map(|blocks| blocks.end - blocks.start).sum();
+        let Some(state) = replica.record.config.as_ref().map(|config| &config.snapshots) else {
+            return;
+        };
+        // Before a release, one replica may have merged under an earlier release that was never committed.
+        let sequence = replica.find_result_sequence(snapshots).filter(|_| !state.needs_release());
+        let is_comparable = sequence.is_some() && sequence == peer_versions.snapshot_sequence;
+        if !is_comparable
+            && peer_versions.get_complete_index() > 0
+            && job.retry_count < MAX_RETRY_COUNT
+        {
+            job.retry_count += 1;
+            self.budget.postpone(context.now + REPAIR_DELAY);
+            return self.resume_job(job);
+        }
+        let (mut outdated_count, mut first_version) = (0, 1);
+        for cut in state.list_cuts().chain([LIVE_CUT]).filter(|_| is_comparable) {
+            let differences = versions.find_layer_differences(peer_versions, first_version..=cut);
+            replica.report_layer_differences(context, peer, &differences, cut);
+            outdated_count += differences.outdated.iter().map(|it| it.end - it.start).sum::<u64>();
+            first_version = cut.saturating_add(1);
+        }
         let next_block =
             peer_versions.get_blocks().end.min(versions.get_blocks().end).max(job.blocks.start + 1);
         job.timeout_count = 0;

@@ -1,42 +1,38 @@
 //! Reads the committed blocks: from one complete replica, or else merged from a quorum.
 
+mod changes;
 mod hedging;
 mod merge;
+mod purpose;
 mod read;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+pub(super) use self::purpose::{ClientRead, Requester};
 use self::{
     hedging::Hedging,
     merge::{cut_extents, cut_segments},
-    read::{Outcome, Purpose, Read, list_repair_sources},
+    purpose::Purpose,
+    read::{Outcome, Read, list_repair_sources},
 };
 use super::{
     confirmations::Confirmations,
-    meter::Receipt,
     ranking::choose_member,
     replication::{Group, Replication},
     sessions::Sessions,
 };
 use crate::{
-    BlockContent, BlockData, BlockRun, IoError, IoReply, MAX_ENTRY_BLOCKS, Member, Patch, Query,
-    QueryResult, ReadKind, SessionId, block::limit_range_count, context::Context, flow::Exchange,
-    get_covering_blocks, is_overlapping,
+    BlockContent, BlockData, BlockRun, IoError, IoReply, LIVE_CUT, LogIndex, MAX_ENTRY_BLOCKS,
+    Member, Patch, QueryResult, ReadKind, SessionId, block::limit_range_count, context::Context,
+    flow::Exchange, get_covering_blocks, is_overlapping,
 };
 
 /// Beyond these, a read is dropped: its frontend retries, and the next scrub finds a block again.
 const MAX_READ_COUNT: usize = 4096;
 const MAX_READ_COUNT_FOR_REPAIR: usize = 1024;
 const MAX_FAILED_RANGE_COUNT: usize = 1024;
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(10);
-
-pub(super) struct ClientRead {
-    pub session: SessionId,
-    pub number: u64,
-    pub kind: ReadKind,
-    pub bytes: Range<u64>,
-    pub receipt: Receipt,
-}
+/// Ends a repair or a call's read, for which no session waits.
+const UNATTENDED_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The writer's request `number`, with the block that it changes. `None` is a block of zeros.
 #[derive(Clone, Debug, Hash)]
@@ -49,10 +45,17 @@ pub(super) struct FinishedPatch {
 #[derive(Clone, Debug, Hash)]
 pub(super) struct HeldReply {
     round: u64,
-    pub session: SessionId,
-    pub number: u64,
+    pub requester: Requester,
     pub result: Result<IoReply, IoError>,
-    pub receipt: Receipt,
+}
+
+/// A member's answer to a query. See [`crate::ReplicaReply::QueryResult`].
+pub(super) struct MemberResult {
+    pub member: Member,
+    pub token: u64,
+    pub is_complete: bool,
+    pub result: QueryResult,
+    pub snapshot_sequence: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -92,12 +95,9 @@ impl Reads {
     }
 
     pub fn is_pending(&self, session: SessionId, number: u64) -> bool {
-        let is_same = |read: &Read| {
-            matches!(read.purpose, Purpose::Client { session: other, number: other_number, .. }
-                if (other, other_number) == (session, number))
-        };
+        let is_same = |read: &Read| matches!(&read.purpose, Purpose::Client { read, .. } if read.requester.is_request(session, number));
         self.pending.values().chain(self.hedged.values().map(|(read, _)| read)).any(is_same)
-            || self.held.iter().any(|reply| (reply.session, reply.number) == (session, number))
+            || self.held.iter().any(|reply| reply.requester.is_request(session, number))
     }
 
     pub fn start_client_read(
@@ -105,24 +105,14 @@ impl Reads {
         context: &mut Context,
         replication: &Replication,
         confirmations: &mut Confirmations,
-        ClientRead { session, number, kind, bytes, receipt }: ClientRead,
+        read: ClientRead,
     ) {
         if self.get_count() + self.held.len() >= MAX_READ_COUNT {
             return;
         }
-        let blocks = get_covering_blocks(bytes.start, bytes.end - bytes.start);
-        let is_too_long = kind == ReadKind::Data && blocks.end - blocks.start > MAX_ENTRY_BLOCKS;
-        if bytes.is_empty() || bytes.end > replication.get_config().size_bytes || is_too_long {
-            let result = Err(IoError::OutOfRange);
-            return self.held.push(HeldReply { round: 0, session, number, result, receipt });
-        }
-        let query = match kind {
-            ReadKind::Data => Query::Blocks(blocks),
-            ReadKind::Extents => Query::Extents(blocks),
-        };
+        let blocks = get_covering_blocks(read.bytes.start, read.bytes.end - read.bytes.start);
         let round = confirmations.request_round();
-        let purpose = Purpose::Client { session, number, bytes, round, receipt };
-        self.start_read(context, replication, query, purpose);
+        self.start_read(context, replication, blocks, Purpose::Client { read, round });
     }
 
     /// Reads the block that `patch` changes, for [`Self::pop_finished_patch`].
@@ -133,8 +123,7 @@ impl Reads {
         number: u64,
         patch: Patch,
     ) {
-        let query = Query::Blocks(patch.get_blocks());
-        self.start_read(context, replication, query, Purpose::Patch { number, patch });
+        self.start_read(context, replication, patch.get_blocks(), Purpose::Patch { number, patch });
     }
 
     pub fn pop_finished_patch(&mut self) -> Option<FinishedPatch> {
@@ -167,15 +156,15 @@ impl Reads {
         replication: &Replication,
         suspects: [Member; 2],
         blocks: Range<u64>,
+        version: LogIndex,
     ) {
         let end = blocks.end.min(replication.get_config().get_block_count());
         for first_block in (blocks.start..end).step_by(MAX_ENTRY_BLOCKS as usize) {
             if self.get_count() >= MAX_READ_COUNT_FOR_REPAIR || !replication.is_serving() {
                 break;
             }
-            let query = Query::Blocks(first_block..end.min(first_block + MAX_ENTRY_BLOCKS));
-            let purpose = Purpose::Repair { suspects };
-            self.start_read(context, replication, query, purpose);
+            let blocks = first_block..end.min(first_block + MAX_ENTRY_BLOCKS);
+            self.start_read(context, replication, blocks, Purpose::Repair { suspects, version });
         }
     }
 
@@ -183,14 +172,25 @@ impl Reads {
         &mut self,
         context: &mut Context,
         replication: &Replication,
-        query: Query,
+        blocks: Range<u64>,
         purpose: Purpose,
     ) {
-        let Some(config) = replication.get_group().get_committed_config() else { return };
-        let commit_index = replication.get_log().get_commit_index();
-        let mut read = Read::new(context, config.clone(), commit_index, query, purpose);
+        let group = replication.get_group();
+        // Members may already hide versions for a revert that is never committed. No client is
+        // recorded during a revert, and the requester of a dropped read repeats it.
+        let Some(config) = group.get_committed_config().filter(|_| !group.is_revert_pending())
+        else {
+            return;
+        };
+        let query = match purpose.build_query(config, group.get_config(), blocks) {
+            Ok(query) => query,
+            Err(error) => return self.hold_reply(purpose, Err(error)),
+        };
+        let (sequence, commit_index) =
+            (group.get_config().snapshots.sequence, replication.get_log().get_commit_index());
+        let mut read = Read::new(context, config.clone(), sequence, commit_index, query, purpose);
         let member = match read.purpose {
-            Purpose::Repair { suspects } => Some(suspects[0]),
+            Purpose::Repair { suspects, .. } => Some(suspects[0]),
             _ => choose_member(context, replication, Exchange::Read, &read.asked),
         };
         if let Some(member) = member {
@@ -212,10 +212,7 @@ impl Reads {
         &mut self,
         context: &mut Context,
         replication: &mut Replication,
-        member: Member,
-        token: u64,
-        is_complete: bool,
-        result: QueryResult,
+        MemberResult { member, token, is_complete, result, snapshot_sequence }: MemberResult,
     ) {
         let oldest = self.pending.values().next().filter(|read| read.token == token);
         self.hedging.record_reply(context, member, token, oldest);
@@ -223,8 +220,22 @@ impl Reads {
         if !is_complete {
             replication.record_incomplete(member, read.commit_index);
         }
-        let outcome = match (result, &read.query, &read.purpose) {
-            (QueryResult::Extents(extents), Query::Extents(_), Purpose::Client { bytes, .. }) => {
+        if snapshot_sequence != Some(read.snapshot_sequence) {
+            return self.start_read(context, replication, read.get_blocks(), read.purpose);
+        }
+        let outcome = match (result, &read.purpose) {
+            (
+                QueryResult::Differences { differences, next_block },
+                Purpose::Client { read: ClientRead { kind: ReadKind::Changes { .. }, .. }, .. },
+            ) => {
+                let changes = read.changes.get_or_insert_default();
+                changes.add_reply(member, is_complete, differences, next_block);
+                None
+            }
+            (
+                QueryResult::Extents(extents),
+                Purpose::Client { read: ClientRead { kind: ReadKind::Extents, bytes, .. }, .. },
+            ) => {
                 // A stale replica cannot tell a hole from a write that it missed.
                 let extents = cut_extents(if is_complete { &extents } else { &[] }, bytes.clone());
                 return self.hold_reply(read.purpose, Ok(IoReply::Extents(extents)));
@@ -284,18 +295,26 @@ impl Reads {
         let group = replication.get_group();
         match outcome.or_else(|| read.merge_replies(context, group, &self.empty_sources)) {
             Some(Outcome::Intact(runs)) => {
-                self.record_readable_blocks(read.get_blocks());
+                if read.query.get_cut() == LIVE_CUT {
+                    self.record_readable_blocks(read.get_blocks());
+                }
                 self.finish_read(read.purpose, Ok(runs))
             }
+            Some(Outcome::Changes(extents)) => {
+                self.hold_reply(read.purpose, Ok(IoReply::Changes(extents)))
+            }
             Some(Outcome::Outdated) => {
-                self.start_read(context, replication, read.query, read.purpose)
+                self.start_read(context, replication, read.get_blocks(), read.purpose)
             }
             Some(Outcome::Corrupt(corrupt_blocks)) => {
                 let (volume, blocks) = (&read.config.name, read.get_blocks());
                 tracing::error!(volume, ?blocks, "every copy of a block is corrupt");
-                self.failed_count += 1;
-                self.failed_blocks.extend(corrupt_blocks);
-                limit_range_count(&mut self.failed_blocks, MAX_FAILED_RANGE_COUNT);
+                // The count advises an overwrite, which does not repair a snapshot.
+                if read.query.get_cut() == LIVE_CUT {
+                    self.failed_count += 1;
+                    self.failed_blocks.extend(corrupt_blocks);
+                    limit_range_count(&mut self.failed_blocks, MAX_FAILED_RANGE_COUNT);
+                }
                 self.finish_read(read.purpose, Err(IoError::Corrupt));
             }
             None => {
@@ -311,7 +330,7 @@ impl Reads {
 
     fn finish_read(&mut self, purpose: Purpose, runs: Result<Vec<BlockRun>, IoError>) {
         match purpose {
-            Purpose::Client { ref bytes, .. } => {
+            Purpose::Client { read: ClientRead { ref bytes, .. }, .. } => {
                 let result = runs.map(|runs| IoReply::Data(cut_segments(runs, bytes.clone())));
                 self.hold_reply(purpose, result);
             }
@@ -327,8 +346,8 @@ impl Reads {
     }
 
     fn hold_reply(&mut self, purpose: Purpose, result: Result<IoReply, IoError>) {
-        if let Purpose::Client { session, number, round, receipt, .. } = purpose {
-            self.held.push(HeldReply { round, session, number, result, receipt });
+        if let Purpose::Client { read, round } = purpose {
+            self.held.push(HeldReply { round, requester: read.requester, result });
         }
     }
 
@@ -382,9 +401,14 @@ impl Reads {
         mut read: Read,
     ) {
         let group = replication.get_group();
-        let is_abandoned = match read.purpose {
-            Purpose::Client { session, .. } => !sessions.contains(session),
-            Purpose::Repair { .. } => context.get_elapsed(read.started_at) > REPAIR_TIMEOUT,
+        let is_abandoned = match &read.purpose {
+            Purpose::Client {
+                read: ClientRead { requester: Requester::Session { session, .. }, .. },
+                ..
+            } => !sessions.contains(*session),
+            Purpose::Client { .. } | Purpose::Repair { .. } => {
+                context.get_elapsed(read.started_at) > UNATTENDED_READ_TIMEOUT
+            }
             Purpose::Patch { .. } => false,
         };
         if is_abandoned {
@@ -395,7 +419,7 @@ impl Reads {
             self.insert_hedged(context, replication, read);
         } else if group.get_committed_config().is_some_and(|it| it.version != read.config.version) {
             // The old members may be gone, and their replies do not count under the new config.
-            self.start_read(context, replication, read.query, read.purpose);
+            self.start_read(context, replication, read.get_blocks(), read.purpose);
         } else {
             for follower in group.get_followers().iter().filter(|follower| !follower.is_lost()) {
                 if !read.has_reply(follower.get_member()) || read.may_have_outdated_replies() {

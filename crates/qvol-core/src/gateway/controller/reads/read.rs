@@ -2,11 +2,14 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use super::merge::{MergedRuns, find_run, has_equal_data, is_exact_cover, merge_runs};
+use super::{
+    changes::ChangeList,
+    merge::{MergedRuns, find_run, has_equal_data, is_exact_cover, merge_runs},
+    purpose::Purpose,
+};
 use crate::{
-    BlockRun, LogIndex, Member, Patch, Query, ReplicaRequest, SessionId, VolumeConfig,
+    BlockContent, BlockRun, ChangeExtent, LogIndex, Member, Query, ReplicaRequest, VolumeConfig,
     context::Context,
-    gateway::controller::meter::Receipt,
     gateway::controller::replication::{Follower, Group},
 };
 
@@ -17,18 +20,9 @@ const ALL_COPIES_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long any other read waits for a reachable member's copy, if two others agree.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Debug, Hash)]
-pub(super) enum Purpose {
-    /// The reply also waits until a quorum has confirmed the epoch in `round`.
-    Client { session: SessionId, number: u64, bytes: Range<u64>, round: u64, receipt: Receipt },
-    /// Needs no confirmation: under a superseded epoch the entry that follows is rejected.
-    Patch { number: u64, patch: Patch },
-    /// Goes on until `suspects` have answered: the member that reported corruption, or two that differ.
-    Repair { suspects: [Member; 2] },
-}
-
 pub(super) enum Outcome {
     Intact(Vec<BlockRun>),
+    Changes(Vec<ChangeExtent>),
     /// Every copy of the newest version of these blocks is corrupt.
     Corrupt(Vec<Range<u64>>),
     /// A corrupt version is above the read's commit index, so other members may have it in their tails.
@@ -50,10 +44,13 @@ pub(super) struct Read {
     pub commit_index: LogIndex,
     /// A quorum of this config held every write through `commit_index` before any member was asked.
     pub config: Arc<VolumeConfig>,
+    /// That of the proposed config. A reply counts only under the same one.
+    pub snapshot_sequence: u64,
     pub asked: Vec<Member>,
     pub started_at: Duration,
     pub asked_at: Duration,
     replies: Vec<MemberReply>,
+    pub changes: Option<Box<ChangeList>>,
     retained_asked_at: Option<Duration>,
 }
 
@@ -68,6 +65,7 @@ impl Read {
     pub fn new(
         context: &mut Context,
         config: Arc<VolumeConfig>,
+        snapshot_sequence: u64,
         commit_index: LogIndex,
         query: Query,
         purpose: Purpose,
@@ -75,13 +73,15 @@ impl Read {
         Self {
             token: context.allocate_token(),
             purpose,
+            commit_index: commit_index.min(query.get_cut()),
             query,
-            commit_index,
             config,
+            snapshot_sequence,
             asked: Vec::new(),
             started_at: context.now,
             asked_at: context.now,
             replies: Vec::new(),
+            changes: None,
             retained_asked_at: None,
         }
     }
@@ -92,11 +92,13 @@ impl Read {
 
     /// Returns the blocks of data that each answer carries.
     pub fn count_data_blocks(&self) -> u64 {
-        if let Query::Blocks(blocks) = &self.query { blocks.end - blocks.start } else { 0 }
+        let blocks = self.get_blocks();
+        if self.query.is_block_read() { blocks.end - blocks.start } else { 0 }
     }
 
     pub fn has_reply(&self, member: Member) -> bool {
         self.replies.iter().any(|reply| reply.member == member)
+            || self.changes.as_ref().is_some_and(|changes| changes.has_reply(member))
     }
 
     /// A corrupt copy may have been unreadable only for a moment, or be repaired or overwritten by now.
@@ -114,8 +116,13 @@ impl Read {
     }
 
     pub fn send_query(&self, context: &mut Context, member: Member) {
-        let Self { token, commit_index, .. } = *self;
-        let request = ReplicaRequest::Query { token, commit_index, query: self.query.clone() };
+        let Self { token, commit_index, snapshot_sequence, .. } = *self;
+        let request = ReplicaRequest::Query {
+            token,
+            commit_index,
+            query: self.query.clone(),
+            snapshot_sequence,
+        };
         context.send_to_replica(self.config.volume, self.config.version.epoch, member, request);
     }
 
@@ -126,9 +133,7 @@ impl Read {
         is_complete: bool,
         runs: Vec<BlockRun>,
     ) -> Option<Outcome> {
-        let is_expected =
-            matches!(&self.query, Query::Blocks(blocks) if is_exact_cover(&runs, blocks));
-        if !is_expected {
+        if !self.query.is_block_read() || !is_exact_cover(&runs, &self.get_blocks()) {
             return None;
         }
         self.replies.retain(|reply| reply.member != member);
@@ -148,10 +153,24 @@ impl Read {
     }
 
     pub fn add_retained_reply(&mut self, member: Member, mut runs: Vec<BlockRun>) {
-        if self.has_asked_retained() {
+        if self.has_asked_retained() && is_exact_cover(&runs, &self.get_blocks()) {
+            if self.snapshot_sequence > 0 {
+                let blocks = runs.iter().flat_map(BlockRun::list_blocks);
+                runs = blocks.map(|run| self.mask_unknown_version(run)).collect();
+            }
             // A defect of a replica without a vote must not fail a block that the members can serve.
             runs.iter_mut().filter(|run| run.is_corrupt()).for_each(|run| run.version = 0);
             self.add_reply(member, false, runs);
+        }
+    }
+
+    /// Makes the block `run` unwritten unless a member has its version. A replica without a vote may
+    /// hold a version that a revert has undone, and that the config has since forgotten.
+    fn mask_unknown_version(&self, run: BlockRun) -> BlockRun {
+        let mut copies = self.replies.iter().filter_map(|it| find_run(&it.runs, run.first_block));
+        match run.is_corrupt() || copies.any(|copy| copy.version == run.version) {
+            true => run,
+            false => BlockRun { version: 0, content: BlockContent::Zero, ..run },
         }
     }
 
@@ -163,9 +182,12 @@ impl Read {
         group: &Group,
         empty_sources: &[Member],
     ) -> Option<Outcome> {
+        if let (Some(changes), Purpose::Client { read, .. }) = (&self.changes, &self.purpose) {
+            return changes.build_extents(&self.config, read.bytes.clone()).map(Outcome::Changes);
+        }
         let has_all_writes = self.replies.iter().any(|reply| reply.is_complete)
             || self.config.has_quorum(|member| self.has_reply(member));
-        let lacks_suspect = matches!(self.purpose, Purpose::Repair { suspects }
+        let lacks_suspect = matches!(self.purpose, Purpose::Repair { suspects, .. }
             if !suspects.iter().all(|member| self.has_reply(*member)));
         if !has_all_writes || lacks_suspect {
             return None;
@@ -178,8 +200,8 @@ impl Read {
             group.get_followers().iter().any(|it| !has_answered(it) && it.is_reachable(context));
         let newest_corrupt =
             merged.iter().filter(|run| run.is_corrupt()).map(|run| run.version).max();
-        if newest_corrupt.is_some()
-            && (!has_all_replies || self.ask_retained(context, group, RETAINED_TIMEOUT))
+        if let Some(version) = newest_corrupt
+            && (!has_all_replies || self.ask_retained(context, group, version, RETAINED_TIMEOUT))
         {
             return None;
         }
@@ -198,7 +220,7 @@ impl Read {
                 _ => lacks_reachable_member && elapsed < THIRD_COPY_TIMEOUT,
             };
             if must_wait {
-                self.ask_retained(context, group, Duration::MAX);
+                self.ask_retained(context, group, self.query.get_cut(), Duration::MAX);
                 return None;
             }
             for run in merged.iter_mut().filter(|run| is_settled && run.is_unconfirmed()) {
@@ -215,9 +237,15 @@ impl Read {
         })
     }
 
-    /// Asks the repair sources that have not read the blocks, for up to `timeout`. Returns whether it
-    /// asked any.
-    fn ask_retained(&mut self, context: &mut Context, group: &Group, timeout: Duration) -> bool {
+    /// Asks the repair sources that have not read the blocks for the layer of `version`, for up to
+    /// `timeout`. Returns whether it asked any.
+    fn ask_retained(
+        &mut self,
+        context: &mut Context,
+        group: &Group,
+        version: LogIndex,
+        timeout: Duration,
+    ) -> bool {
         let asked_at = *self.retained_asked_at.get_or_insert(context.now);
         let mut is_waiting = false;
         for member in list_repair_sources(group) {
@@ -229,6 +257,7 @@ impl Read {
                     blocks: self.get_blocks(),
                     config: self.config.clone(),
                     commit_index: self.commit_index,
+                    version,
                 };
                 group.send_request(context, member, request);
                 is_waiting = true;
@@ -269,7 +298,9 @@ impl Read {
                 );
             }
             if !repairs.is_empty() {
-                group.send_request(context, reply.member, ReplicaRequest::Repair(repairs));
+                let snapshot_sequence = self.snapshot_sequence;
+                let request = ReplicaRequest::Repair { runs: repairs, snapshot_sequence };
+                group.send_request(context, reply.member, request);
             }
         }
     }

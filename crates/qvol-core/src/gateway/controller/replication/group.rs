@@ -89,6 +89,20 @@ impl Group {
         self.get_committed_config().is_some_and(|old| old.writer.grant != self.config.writer.grant)
     }
 
+    /// Whether the proposed config adds a snapshot. The commit index stays at its cut meanwhile: a
+    /// successor that lacks the config would let replicas overwrite what the snapshot holds.
+    pub(super) fn is_cut_pending(&self) -> bool {
+        let count_cuts = |config: &VolumeConfig| config.snapshots.snapshots.len();
+        self.get_committed_config().is_some_and(|old| count_cuts(old) < count_cuts(&self.config))
+    }
+
+    /// Whether the proposed config hides versions that the committed one shows.
+    pub fn is_revert_pending(&self) -> bool {
+        let proposed = &self.config.snapshots.dead_ranges;
+        !proposed.is_empty()
+            && self.get_committed_config().is_some_and(|old| old.snapshots.dead_ranges != *proposed)
+    }
+
     pub fn get_followers(&self) -> &[Follower] {
         &self.followers
     }

@@ -184,7 +184,9 @@ impl Replication {
         // The later entries of a member that is behind would look like holes.
         let commit_index = self.log.get_commit_index().min(entry.index);
         let is_space_short = self.group.is_space_short(context);
-        let request = ReplicaRequest::Append { entry, commit_index, is_space_short };
+        let snapshot_sequence = self.get_config().snapshots.sequence;
+        let request =
+            ReplicaRequest::Append { entry, commit_index, is_space_short, snapshot_sequence };
         let is_deferred = self.deferral.get_member() == Some(member);
         let send = if is_deferred { Context::defer } else { Context::send };
         send(context, member.into(), Message::for_member(volume, epoch, member, request));
@@ -433,6 +435,7 @@ impl Replication {
             is_idle: follower.is_idle(),
             commit_index: self.log.get_commit_index().min(last_delivered),
             resync: self.group.plan_resync(context, follower).filter(|_| self.is_serving()),
+            snapshot_sequence: self.get_config().snapshots.sequence,
         };
         let request = ReplicaRequest::Lease(Box::new(lease));
         self.group.send_request(context, follower.get_member(), request);
@@ -504,6 +507,7 @@ impl Replication {
         let holders = self.group.select_followers(|follower| follower.has_acknowledged(*index));
         self.group.get_committed_config().is_some()
             && self.group.is_quorum(holders)
+            && !self.group.is_cut_pending()
             && check_invariant!(
                 context,
                 self.group.get_config().volume,

@@ -182,7 +182,9 @@ impl WriterRole {
                 .get_report(session)
                 .is_some_and(|it| it.unnumbered_connections.contains(&token))
             {
-                let message = ControllerMessage::Numbered { token, number };
+                let committed = group.get_committed_config();
+                let snapshot_sequence = committed.map_or(0, |config| config.snapshots.sequence);
+                let message = ControllerMessage::Numbered { token, number, snapshot_sequence };
                 sessions.send_message(context, group, session, message);
             }
         }

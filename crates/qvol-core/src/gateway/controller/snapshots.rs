@@ -1,0 +1,75 @@
+//! Creates, deletes and reverts to snapshots, and finishes each deletion and revert with later configs.
+
+use super::replication::{Follower, Replication};
+use crate::{Snapshot, SnapshotId, VolumeConfig, context::Context};
+
+/// Adds a snapshot at the commit index to `draft`. Returns false while it is too early to tell.
+pub(super) fn add_snapshot(
+    context: &Context,
+    replication: &Replication,
+    id: SnapshotId,
+    name: &str,
+    draft: &mut VolumeConfig,
+) -> Result<bool, String> {
+    let (group, log) = (replication.get_group(), replication.get_log());
+    for follower in group.get_followers() {
+        let host = context.directory.get_host_name(follower.get_member().node);
+        match follower.get_report() {
+            Some(report) if report.is_importing => {
+                return Err(format!(
+                    "its replica on {host} is importing the data of an earlier release; retry once \
+                     qvol status shows no import"
+                ));
+            }
+            None if follower.is_reachable(context) => return Ok(false),
+            None if !draft.has_finished_imports => {
+                return Err(format!(
+                    "its replica on {host} does not answer, and may be importing the data of an \
+                     earlier release; retry once the volume is healthy"
+                ));
+            }
+            _ => {}
+        }
+    }
+    if group.is_space_short(context) {
+        return Err("no majority of its replicas has free disk space, which each write after a \
+                    snapshot needs"
+            .to_owned());
+    }
+    let mut config_version = draft.version;
+    config_version.generation += 1;
+    let snapshot = Snapshot {
+        id,
+        name: name.to_owned(),
+        config_version,
+        unix_time: context.unix_time,
+        size_bytes: draft.size_bytes,
+        cut: log.get_commit_index(),
+        is_deleted: false,
+        is_incomplete: false,
+    };
+    draft.snapshots.add_snapshot(snapshot, (group.get_epoch(), log.get_last_index()))?;
+    draft.has_finished_imports = true;
+    Ok(true)
+}
+
+/// Proposes the next step of the deletions and reverts that the committed config records.
+pub(super) fn finish_commands(context: &mut Context, replication: &mut Replication) {
+    let (group, config) = (replication.get_group(), replication.get_config());
+    if !config.snapshots.has_pending_work()
+        || config.is_deleted
+        || !group.is_settled()
+        || !replication.has_progress(context)
+    {
+        return;
+    }
+    let has_purged = |follower: &Follower| {
+        let report = follower.get_report().filter(|_| !follower.is_lost());
+        report.is_some_and(|it| it.purged_sequence == config.snapshots.release_sequence)
+    };
+    if config.snapshots.needs_release() {
+        replication.propose_config(context, None, |config| config.snapshots.release_marked());
+    } else if group.get_followers().iter().all(has_purged) {
+        replication.propose_config(context, None, |config| config.snapshots.forget_ranges());
+    }
+}

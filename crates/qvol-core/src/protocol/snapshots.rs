@@ -1,0 +1,236 @@
+//! A volume's snapshots, as its config records them. `docs/architecture.md` states the invariants.
+
+use std::{fmt, ops::Range};
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{ConfigVersion, Epoch, LogIndex, SnapshotId, VolumeConfig};
+
+pub const MAX_SNAPSHOT_COUNT: usize = 32;
+/// Each revert can add a range, which stays in the config until every member has purged it.
+const MAX_DEAD_RANGE_COUNT: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The id of the command that created it.
+    pub id: SnapshotId,
+    pub name: String,
+    /// The config that first listed it.
+    pub config_version: ConfigVersion,
+    /// Seconds since 1970 on the controller's clock. For display only.
+    pub unix_time: u64,
+    /// The volume's size at the cut.
+    pub size_bytes: u64,
+    /// The snapshot holds the writes through this index.
+    pub cut: LogIndex,
+    /// Nobody can read it, but replicas keep its cut until this mark is committed.
+    pub is_deleted: bool,
+    /// The replica that the volume was recovered from may have lacked some of its writes.
+    pub is_incomplete: bool,
+}
+
+/// With an `id`, it selects that snapshot or none, whichever snapshot has the name by now.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotSelector {
+    pub name: String,
+    pub id: Option<SnapshotId>,
+}
+
+/// `NAME` or `NAME:ID`, as in an export name.
+impl fmt::Display for SnapshotSelector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.name)?;
+        self.id.map_or(Ok(()), |id| write!(formatter, ":{id}"))
+    }
+}
+
+/// Consecutive bytes of a snapshot that compare alike with an earlier snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChangeExtent {
+    pub length: u64,
+    /// A write or a discard between the two snapshots covered these blocks.
+    pub is_changed: bool,
+    /// True only if the blocks are changed, and read as zeroes in the later snapshot. False is always a safe answer.
+    pub is_zero: bool,
+}
+
+/// The space that a snapshot takes on one replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotUsage {
+    pub id: SnapshotId,
+    /// The data that was written after the previous snapshot, and that this one holds.
+    pub written_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotState {
+    /// Counts the changes of this state, and identifies it within one epoch. Requests to replicas
+    /// carry it instead of the config version, so other config changes delay no request.
+    pub sequence: u64,
+    /// Oldest first.
+    pub(crate) snapshots: Vec<Snapshot>,
+    /// The versions that reverts have undone. No read sees them.
+    pub dead_ranges: RangeSet<LogIndex>,
+    /// The part of `dead_ranges` whose revert is committed, so that replicas drop its versions.
+    pub released_ranges: RangeSet<LogIndex>,
+    /// The `sequence` that last extended `released_ranges`.
+    pub(crate) release_sequence: u64,
+    /// The last entry that got its index before the newest cut. Its space check did not know that cut.
+    pub(crate) last_unchecked_entry: (Epoch, LogIndex),
+}
+
+impl SnapshotState {
+    /// Returns the snapshots that are not deleted, oldest first.
+    pub fn list_snapshots(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
+        self.snapshots.iter().filter(|snapshot| !snapshot.is_deleted)
+    }
+
+    pub fn find_by_id(&self, id: SnapshotId) -> Option<&Snapshot> {
+        self.list_snapshots().find(|snapshot| snapshot.id == id)
+    }
+
+    pub fn find_by_selector(&self, selector: &SnapshotSelector) -> Option<&Snapshot> {
+        let found = self.list_snapshots().find(|snapshot| snapshot.name == selector.name);
+        found.filter(|snapshot| selector.id.is_none_or(|id| id == snapshot.id))
+    }
+
+    /// Returns the snapshots that a revert to `id` deletes.
+    pub fn list_newer(&self, id: SnapshotId) -> impl Iterator<Item = &Snapshot> {
+        self.list_snapshots().skip_while(move |snapshot| snapshot.id != id).skip(1)
+    }
+
+    /// Returns the cuts that replicas keep, in order. Two snapshots can share one.
+    pub fn list_cuts(&self) -> impl DoubleEndedIterator<Item = LogIndex> {
+        self.snapshots.iter().map(|snapshot| snapshot.cut)
+    }
+
+    /// Whether a deletion or a revert awaits its second config.
+    pub fn needs_release(&self) -> bool {
+        self.snapshots.iter().any(|snapshot| snapshot.is_deleted)
+            || self.dead_ranges != self.released_ranges
+    }
+
+    /// Whether the controller has a deletion or a revert to finish.
+    pub(crate) fn has_pending_work(&self) -> bool {
+        !self.dead_ranges.is_empty() || self.needs_release()
+    }
+
+    pub(crate) fn get_max_counter(&self) -> u64 {
+        let ranges = self.dead_ranges.iter().chain(self.released_ranges.iter());
+        ranges.map(|range| range.end).chain(self.list_cuts()).fold(self.sequence, u64::max)
+    }
+
+    /// `last_entry` is the last one that has an index.
+    pub(crate) fn add_snapshot(
+        &mut self,
+        snapshot: Snapshot,
+        last_entry: (Epoch, LogIndex),
+    ) -> Result<(), String> {
+        crate::validate_name(&snapshot.name)?;
+        let is_same = |other: &&Snapshot| other.name == snapshot.name || other.id == snapshot.id;
+        if let Some(Snapshot { name, id, .. }) = self.list_snapshots().find(is_same) {
+            return Err(format!("it has the snapshot {name}:{id} already"));
+        }
+        if self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            return Err(format!(
+                "it has {MAX_SNAPSHOT_COUNT} snapshots, which is the limit; delete one first"
+            ));
+        }
+        self.snapshots.push(snapshot);
+        self.last_unchecked_entry = last_entry;
+        self.sequence += 1;
+        Ok(())
+    }
+
+    fn find_index(&self, id: SnapshotId) -> Result<usize, String> {
+        let index = self.snapshots.iter().position(|it| it.id == id && !it.is_deleted);
+        index.ok_or_else(|| format!("it has no snapshot with the id {id}"))
+    }
+
+    /// The first step of a deletion. Returns the snapshot's name.
+    pub(crate) fn mark_deleted(&mut self, id: SnapshotId) -> Result<String, String> {
+        let index = self.find_index(id)?;
+        self.snapshots[index].is_deleted = true;
+        self.sequence += 1;
+        Ok(self.snapshots[index].name.clone())
+    }
+
+    /// Undoes the writes after snapshot `id`, of which `commit_index` is the last. Returns its name.
+    pub(crate) fn revert_to(
+        &mut self,
+        id: SnapshotId,
+        commit_index: LogIndex,
+        deletes_newer: bool,
+    ) -> Result<String, String> {
+        let index = self.find_index(id)?;
+        let Snapshot { name, cut, .. } = self.snapshots[index].clone();
+        let newer_names = Vec::from_iter(self.list_newer(id).map(|newer| newer.name.as_str()));
+        if !deletes_newer && !newer_names.is_empty() {
+            return Err(format!(
+                "a revert to {name} deletes the newer snapshots {}; pass --delete-newer to allow that",
+                newer_names.join(", ")
+            ));
+        }
+        if self.dead_ranges.len() >= MAX_DEAD_RANGE_COUNT {
+            return Err(format!(
+                "a replica has yet to purge the data of {MAX_DEAD_RANGE_COUNT} earlier reverts; \
+                 retry once the volume is healthy"
+            ));
+        }
+        self.snapshots[index + 1..].iter_mut().for_each(|newer| newer.is_deleted = true);
+        if cut < commit_index {
+            self.dead_ranges.insert(cut + 1..commit_index + 1);
+        }
+        self.sequence += 1;
+        Ok(name)
+    }
+
+    /// The second step of each deletion and revert. The first must be committed.
+    pub(crate) fn release_marked(&mut self) {
+        self.sequence += 1;
+        self.snapshots.retain(|snapshot| !snapshot.is_deleted);
+        if self.released_ranges != self.dead_ranges {
+            self.released_ranges = self.dead_ranges.clone();
+            self.release_sequence = self.sequence;
+        }
+    }
+
+    /// Every range must be released, and purged by every member.
+    pub(crate) fn forget_ranges(&mut self) {
+        self.sequence += 1;
+        self.dead_ranges.clear();
+        self.released_ranges.clear();
+    }
+
+    /// Returns the state of a volume that is recovered from one replica. `self` is from the newest
+    /// config, `source` from that replica's, and the replica has every write through `complete_index`.
+    pub(crate) fn plan_recovery(&self, source: &Self, complete_index: Option<LogIndex>) -> Self {
+        // The source may hold versions of a range that the other members have purged and forgotten.
+        // A range that spans a surviving cut is from a revert that was never committed.
+        let may_be_forgotten = |range: &&Range<LogIndex>| {
+            let is_spanned = |it: &Snapshot| (range.start..range.end - 1).contains(&it.cut);
+            self.release_sequence > source.sequence && !self.list_snapshots().any(is_spanned)
+        };
+        let mut state = self.clone();
+        state.dead_ranges.extend(source.released_ranges.iter().cloned());
+        state.dead_ranges.extend(source.dead_ranges.iter().filter(may_be_forgotten).cloned());
+        for snapshot in &mut state.snapshots {
+            let is_known = |own: &Snapshot| (own.id, own.cut) == (snapshot.id, snapshot.cut);
+            snapshot.is_incomplete |=
+                complete_index < Some(snapshot.cut) || !source.list_snapshots().any(is_known);
+        }
+        state.last_unchecked_entry = Default::default();
+        state
+    }
+}
+
+/// Identifies a [`SnapshotState`] of one volume across epochs.
+pub(crate) type SnapshotStateVersion = Option<(Epoch, u64)>;
+
+impl VolumeConfig {
+    /// Returns `None` if the volume has never had a snapshot, so that a takeover changes nothing.
+    pub(crate) fn get_snapshot_state_version(&self) -> SnapshotStateVersion {
+        Some((self.version.epoch, self.snapshots.sequence)).filter(|(_, sequence)| *sequence > 0)
+    }
+}

@@ -1,0 +1,191 @@
+//! Snapshots during rebuilds, on damaged and full disks, and after a recovery.
+
+use std::collections::VecDeque;
+
+use qvol_core::{
+    CommandAction, CommandOutcome, HostCall, MAX_SNAPSHOT_COUNT, ReplicaAction, ReplicaCommand,
+    Reply, ResyncLimits, Settings, VolumeId,
+};
+use qvol_sim::SECTORS_PER_BLOCK;
+
+use super::*;
+
+const BLOCK_COUNT: u64 = 2048;
+
+fn fill_volume(cluster: &mut Cluster, writer: ClientIndex, block_count: u64) {
+    for first_block in (0..block_count).step_by(256) {
+        let blocks = first_block..block_count.min(first_block + 256);
+        let sectors = blocks.start * SECTORS_PER_BLOCK..blocks.end * SECTORS_PER_BLOCK;
+        cluster.check_success(writer, Access::Write, sectors);
+    }
+}
+
+fn check_cluster(cluster: &mut Cluster) {
+    cluster.restore_all();
+    cluster.check_replicas_are_identical(VOLUME);
+    cluster.check_history();
+}
+
+#[test]
+fn two_rebuilds_finish_under_a_snapshot_and_a_deletion_each_second() {
+    for storage in STORAGE_KINDS {
+        let rate = bytesize::ByteSize::mib(2);
+        let resync = ResyncLimits { min_rate: rate, max_rate: rate, ..Settings::default().resync };
+        let settings = Settings { resync, replace_delay: from_millis(2000), ..Settings::default() };
+        let options = WorldOptions { settings, storage, ..build_options() };
+        let cluster = &mut Cluster::new(options, BLOCK_COUNT * 4096);
+        let writer = cluster.attach_writer(A);
+        fill_volume(cluster, writer, BLOCK_COUNT);
+        cluster.set_workload(
+            writer,
+            Some(Workload { hot_block_count: BLOCK_COUNT, ..Workload::default() }),
+        );
+        let (mut snapshots, mut snapshot_count) = (VecDeque::new(), 0);
+        for lost_node in [B, C] {
+            cluster.cut_power(lost_node);
+            let deadline = cluster.get_time() + TIMEOUT * 3;
+            while cluster.list_voters().contains(&lost_node) {
+                assert!(cluster.get_time() < deadline, "the rebuild does not finish");
+                snapshot_count += 1;
+                snapshots.push_back(create_snapshot(cluster, &format!("s{snapshot_count}")));
+                cluster.run_for(from_millis(500));
+                if snapshots.len() > 4 {
+                    delete_snapshot(cluster, &snapshots.remove(snapshot_count % 3).unwrap());
+                }
+                cluster.run_for(from_millis(500));
+            }
+        }
+        assert!(snapshot_count > 10, "only {snapshot_count} snapshots overlapped the rebuilds");
+        cluster.stop_workload(writer);
+        cluster.check_no_request_failed();
+        check_cluster(cluster);
+    }
+}
+
+#[test]
+fn the_scrub_repairs_a_damaged_middle_snapshot_and_a_revert_to_a_later_one_is_right() {
+    run_scenario(|cluster| {
+        let writer = cluster.attach_writer(A);
+        let history = [("first", X), ("middle", X), ("last", Y)]
+            .map(|(name, block)| (cluster.write(writer, block), create_snapshot(cluster, name)));
+        let [_, (value, middle), (_, last)] = &history;
+        for _ in 0..qvol_storage::MIN_WAL_BYTES / qvol_core::BLOCK_BYTES {
+            cluster.write(writer, X);
+        }
+        detach_client(cluster, writer);
+        cluster.run_for(from_millis(500));
+        let (member, id) = (cluster.get_member(B), cluster.get_volume(VOLUME).id);
+        cluster.corrupt_block_at(member, X, middle.cut);
+        assert_eq!(inspect_version(cluster, B, X, middle.cut), (middle.cut, true));
+        cluster.call_host(B, HostCall::StartScrub(id)).unwrap();
+        cluster.run_for(from_millis(1000));
+        assert_eq!(inspect_version(cluster, B, X, middle.cut), (middle.cut, false));
+        revert_volume(cluster, last);
+        assert_eq!(cluster.read_via(B, X), *value);
+        assert_eq!(cluster.get_host_status(B).incidents, []);
+    });
+}
+
+#[test]
+fn a_host_is_replaced_and_a_large_snapshot_deleted_at_the_limit_on_nearly_full_disks() {
+    for storage in STORAGE_KINDS {
+        let settings = Settings { replace_delay: from_millis(2000), ..Settings::default() };
+        let options = WorldOptions { settings, storage, ..build_options() };
+        let cluster = &mut Cluster::new(options, BLOCK_COUNT * 4096);
+        let writer = cluster.attach_writer(A);
+        fill_volume(cluster, writer, BLOCK_COUNT);
+        let large = create_snapshot(cluster, "large");
+        fill_volume(cluster, writer, BLOCK_COUNT);
+        for index in 1..MAX_SNAPSHOT_COUNT as u64 {
+            create_snapshot(cluster, &format!("s{index}"));
+            cluster.write(writer, index);
+        }
+        // The replica takes 95% of each of these, so they count as full. The engine's disk has no size.
+        let capacity_bytes = (2 * BLOCK_COUNT + 32) * 4096 * 100 / 95;
+        let is_full = storage == StorageKind::Engine;
+        for node in [A, B] {
+            cluster.set_disk_conditions(
+                node,
+                DiskConditions { capacity_bytes, is_full, ..Default::default() },
+            );
+        }
+        cluster.cut_power(C);
+        cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).learners.is_empty());
+        cluster.restart(B);
+        cluster.run_until(TIMEOUT * 3, |world| {
+            world.get_config(VOLUME).voters.iter().all(|voter| voter.node != world.get_node_id(C))
+        });
+
+        start_command(cluster, CommandAction::DeleteSnapshot(large.id));
+        cluster.run_until(TIMEOUT, |world| world.get_config(VOLUME).snapshots.needs_release());
+        cluster.cut_power(A);
+        cluster.start_node(A);
+        cluster.wait_until_purged(VOLUME);
+        let members = [A, B].map(|node| cluster.get_member(node));
+        cluster.run_until(TIMEOUT * 3, |world| {
+            members
+                .iter()
+                .all(|it| world.get_allocated_bytes(*it) < Some(BLOCK_COUNT * 4096 * 5 / 4))
+        });
+        check_cluster(cluster);
+    }
+}
+
+#[test]
+fn full_disks_refuse_only_the_overwrites_that_a_snapshot_holds() {
+    run_scenario(|cluster| {
+        let writer = cluster.attach_writer(A);
+        [X, Y].into_iter().for_each(|block| _ = cluster.write(writer, block));
+        let snapshot = create_snapshot(cluster, "first");
+        cluster.write(writer, Y);
+        cluster.run_for(from_millis(500));
+        for node in [A, B, C] {
+            cluster
+                .set_disk_conditions(node, DiskConditions { is_full: true, ..Default::default() });
+        }
+        cluster.run_for(from_millis(3000));
+        let epoch_count = cluster.count_epochs(VOLUME);
+        check_refusal(cluster, build_create("second"), "free disk space");
+        let write = cluster.start_write(writer, X);
+        assert_eq!(cluster.wait_for_outcome(write), Outcome::Failed(IoError::NoSpace));
+        cluster.write(writer, Y);
+        delete_snapshot(cluster, &snapshot);
+        cluster.write(writer, X);
+        assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+    });
+}
+
+#[test]
+fn a_recovery_keeps_the_snapshots_and_marks_those_that_its_source_lacks() {
+    for storage in STORAGE_KINDS {
+        let cluster = &mut Cluster::new(WorldOptions { storage, ..build_options() }, 16 * 4096);
+        let writer = cluster.attach_writer(A);
+        let value = cluster.write(writer, X);
+        let first = create_snapshot(cluster, "first");
+        cluster.write(writer, X);
+        detach_client(cluster, writer);
+        revert_volume(cluster, &first);
+        let writer = cluster.attach_writer(A);
+        cluster.block_resync(&[C]);
+        cluster.write_without(&[C], writer, Y);
+        create_snapshot(cluster, "second");
+        detach_client(cluster, writer);
+        [A, B].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.remove_all_rules();
+        cluster.run_for(TIMEOUT);
+
+        let expected = cluster.get_host_status(C).replicas[0].version;
+        let action = ReplicaAction::recover_as(VolumeId(7));
+        let call =
+            HostCall::CommandReplica(ReplicaCommand { expected, action, is_cancelled: false });
+        assert_eq!(cluster.call_host(C, call), Ok(Reply::Outcome(CommandOutcome::Done)));
+        let recovered = cluster.find_volume(VolumeId(7)).unwrap();
+        cluster.check_replicas_are_identical(recovered);
+        let snapshots = cluster.get_config(recovered).snapshots.list_snapshots();
+        let marks = Vec::from_iter(snapshots.map(|it| (it.name.as_str(), it.is_incomplete)));
+        assert_eq!(marks, [("first", false), ("second", true)]);
+        let reader = cluster.add_pinned_client(C, recovered);
+        assert_eq!(cluster.read(reader, X), value);
+        cluster.check_history();
+    }
+}

@@ -1,0 +1,40 @@
+# The protocol of snapshots
+
+## Problem
+
+"Every committed write, or a newer one, is on a quorum" lets a quorum forget old versions, and no single replica need be complete.
+A randomized model of the protocol gave the rules in `docs/architecture.md`. This entry records where the code departs from that model, and why.
+
+## Decisions
+
+**Messages carry a snapshot sequence, not the config version.** The model compares whole config versions. Here a config also changes whenever a tool
+attaches or leaves, and each such change would have refused entries and repeated reads and chunks, on volumes without snapshots too. Only the snapshot state
+decides what a replica keeps, so its own counter suffices: within one epoch it identifies that state, and every request is already bound to an epoch.
+A volume without snapshots pays one or two bytes in a message, and one comparison.
+
+**A result carries the sequence, and a request only a minimum.** A chunk can wait for its source's throttle. If both ends had to have the request's sequence,
+every snapshot during that wait would void the chunk. Now only a change between the source's read and the target's store does.
+
+**Commands compare the config version, for a create too.** The model uses a sequence of commands, and found that a retry by id alone creates a deleted snapshot again.
+The existing commands already compare the version, which is stricter, and have a cancellation that a second mechanism would have to repeat. The cost is a second attempt
+if another config comes between the caller's read and its command. A create is also `Done` for as long as the config lists its id.
+
+**Dead ranges have no age.** The model hides a range only from the snapshots that follow it, because a pinned snapshot could survive a revert. Images removed pins.
+A revert now deletes every later snapshot, and no earlier one reaches into the range, so one set of ranges serves all reads.
+
+**A revert can ignore absent tools.** A tool's reader record ends only when its frontend answers, and a handover keeps it. One reader on a dead host would have refused
+every revert for good. By default it still does; `ignores_absent_readers` overrides that. The revert counts as a write, so that tool's delayed write is refused.
+
+**An absent member blocks only the first snapshot of an upgraded volume.** Its report is the only evidence that it has finished its import. Waiting for all members
+each time would have ended snapshots during every outage, so the config records that all have finished. New volumes start with that flag.
+
+**A recovery marks every snapshot that its source did not list.** Comparing the cut with the complete index is not enough: a removed replica can miss a revert that the
+config has since forgotten, and be complete through the cut of a snapshot taken right after it. The source's own dead ranges are kept if they are released, or may have
+been forgotten. Keeping all would undo acknowledged writes after a revert that was never committed.
+
+**The scrub compares nothing between a mark and its release.** A replica may have merged under a release that a takeover then dropped, and would look outdated.
+
+## The model's schedules
+
+Random search missed eight of the model's counterexamples, so each is a scenario of the same name in `crates/qvol-sim/tests/scenarios/snapshots/counterexamples.rs`.
+The three `base_read` schedules came from clones that read their parent's replicas. Their scenarios use snapshot reads.

@@ -180,3 +180,19 @@ fn any_host_that_ran_during_a_write_shows_its_rollback_without_the_frontend() {
         }
     }
 }
+
+#[test]
+fn a_dead_member_is_not_replaced_on_a_host_that_has_started_draining() {
+    let mut options = build_options();
+    options.settings.replace_delay = from_millis(5000);
+    run_scenario_with(options, |cluster| {
+        attach_with_controller(cluster, F);
+        cluster.drain_host(D);
+        cluster.cut_power(A);
+        let expected_node = cluster.get_node_id(E);
+        cluster.run_until(TIMEOUT * 2, |world| {
+            world.get_config(VOLUME).voters.iter().any(|member| member.node == expected_node)
+        });
+        assert_eq!(cluster.get_controller(VOLUME), F);
+    });
+}

@@ -151,3 +151,26 @@ fn former_volume_does_not_regain_its_name_if_its_hosts_are_upgraded_first() {
     assert_eq!(cluster.list_volumes()["disk"].volume, new_volume);
     OLD_HOSTS.into_iter().for_each(|index| assert_name_is_refused(&mut cluster, index));
 }
+
+#[test]
+fn drain_of_an_earlier_release_continues_unless_it_was_cancelled() {
+    let mut cluster = Cluster::new(5);
+    cluster.create_volume(0, "disk", &[0, 2, 3]).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    let old = Identity { format_version: 2, history: 1 };
+    cluster.kill_hosts(0..5);
+    let mut writes = vec![(IDENTITY_KEY.into(), serde_json::to_string(&old).ok())];
+    for index in [2, 3] {
+        let host = &format!(r#"{{"name":"host{index}","is_draining":true,"version":7}}"#);
+        writes.push((format!("{HOST_PREFIX}host{index}"), Some(host.clone())));
+    }
+    let action = r#"{"cancel_drain":{"host":"host3","is_racing":false}}"#;
+    let intent = format!(r#"{{"id":1,"unix_time":8,"action":{action}}}"#);
+    writes.push((format!("{INTENT_PREFIX}drain/host3"), Some(intent)));
+    cluster.write_store(writes);
+    cluster.start_hosts(0..5);
+    cluster.run_for(CONVERGENCE_TIME);
+    let policy = cluster.get_catalog(0).policy;
+    assert_eq!([2, 3].map(|index| policy.is_draining(get_node_id(index))), [true, false]);
+    assert_eq!([2, 3].map(|index| cluster.get_host_status(index).replicas.len()), [0, 1]);
+}

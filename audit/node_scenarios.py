@@ -1,12 +1,22 @@
 """Nodes that are killed, stopped, paused or cut off, and keep their disks."""
 
+import os
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import FRONTENDS, NODES
 from nemesis import Nemesis
 
 ZOMBIE_PAUSE_SECONDS = 20
+RESTART_STEPS = [
+    "restarting",
+    "handed the controllers over",
+    "closed the disks",
+    "running the new program",
+    "the node is ready",
+]
 
 
 def fail_controller(nemesis: Nemesis, volume: str) -> None:
@@ -83,6 +93,26 @@ def restart_in_place(nemesis: Nemesis, volume: str) -> None:
         nemesis.cluster.run_command("reload", "--force", str(pid))
         nemesis.hold_faults(1)
         nemesis.wait_for_health()
+
+
+def kill_during_restart(nemesis: Nemesis, volume: str) -> None:
+    """Kills a node as soon as it logs a step of its planned restart."""
+    cluster, node = nemesis.cluster, nemesis.frontends[nemesis.writers[volume]]
+    if node not in nemesis.killable_nodes:
+        node = nemesis.choose_killable_member(volume)
+    step = nemesis.generator.choice(RESTART_STEPS)
+    nemesis.log_note(f"  kill {node} after {step!r}")
+    log_path = Path(cluster.get_node_statuses()[node]["log_file"])
+    pid, deadline = cluster.get_pids()[node], time.monotonic() + 10
+    nemesis.register_faults({node: "kill"})
+    with log_path.open() as log, ThreadPoolExecutor(1) as executor:
+        log.read()
+        executor.submit(cluster.try_command, "reload", "--force", str(pid))
+        while step not in log.read() and time.monotonic() < deadline:
+            time.sleep(0.0002)
+        os.kill(pid, signal.SIGKILL)
+    cluster.run_command("dev", "node", "kill", node)
+    nemesis.hold_faults(1)
 
 
 def lose_majority(nemesis: Nemesis, volume: str) -> None:

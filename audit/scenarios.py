@@ -19,6 +19,7 @@ PROCESS_SCENARIOS: list[Scenario] = [
     node_scenarios.run_controller_in_attach,
     node_scenarios.restart_two_members,
     node_scenarios.restart_in_place,
+    node_scenarios.kill_during_restart,
     node_scenarios.lose_majority,
     node_scenarios.kill_all_nodes,
     disk_scenarios.wipe_replica,

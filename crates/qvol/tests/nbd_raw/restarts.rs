@@ -126,3 +126,15 @@ fn a_kill_after_execve_loses_no_write() {
     cluster.control_nodes("start", &["node1"]);
     run_qemu_io(&cluster.get_uri("node1", "disk"), &["read -P 7 0 4k", "write 0 4k"]);
 }
+
+#[test]
+fn status_is_critical_while_a_guests_node_is_down() {
+    let (cluster, node) = start_cluster();
+    let uri = cluster.run_json(&["volume", "uri", "disk"]);
+    let mut guest = RawClient::open(&node, Transport::Unix, uri["guest_export"].as_str().unwrap());
+    guest.write_block(0, 1);
+    assert_eq!(cluster.find_problem("guest_node_down"), None);
+    cluster.control_nodes("kill", &["node1"]);
+    wait_until("the problem is reported", || cluster.find_problem("guest_node_down").is_some());
+    assert_eq!(cluster.find_problem("guest_node_down").unwrap()["severity"], "critical");
+}

@@ -255,3 +255,18 @@ def running_disk_grows():
         info = host.run_virsh(f"domblkinfo vm {target}")
         check_promise(re.search(r"Capacity: +134217728", info), f"{target} has {info=}")
     site.verify_disk(host)
+
+
+@register_case(timeout=300, core_count=3)
+def planned_restart_without_reconnect():
+    """A guest of libvirt 9.0 fails if it loses its connection to `qvol attach`."""
+    site = Site("9.0")
+    host, _ = site.start_guest()
+    enter = ("nsenter", "--target", host.get_init_pid(), "--mount", "--pid", "--root")
+    # The node and the frontend are the first two children of the host's init.
+    script = "for pid in $(cut -d' ' -f1,2 /proc/1/task/1/children); do qvol reload --force $pid || exit; done"
+    for _ in range(3):
+        result = run_command(*enter, "sh", "-c", script, check=False)
+        check_promise(result.stdout.split() == ["restarted"] * 2, result.text)
+        host.wait_for_progress()
+    site.verify_disk(host)

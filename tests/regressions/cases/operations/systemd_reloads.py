@@ -1,0 +1,28 @@
+"""Under the packaged unit, a reload restarts a changed node and keeps its clients."""
+
+from harness.guest import Guest
+from harness.routed_cluster import RoutedCluster
+from harness.systemd_host import SystemdHost
+from harness.verdicts import check_promise, register_case, require_condition
+
+
+@register_case()
+def reload_after_change():
+    cluster = RoutedCluster()
+    host = SystemdHost(cluster)
+    host.join_cluster()
+    cluster.create_volume(nodes=["spare", "node1", "node2"])
+    Guest(host.socket_path)
+    pid = host.run_shell("systemctl show -P MainPID qvol")
+    # Only a restarted process has this variable.
+    count_restarts = f"grep -c QVOL_RESTART_STATE /proc/{pid}/environ || true"
+    host.run_shell("systemctl reload qvol")
+    check_promise(host.run_shell(count_restarts) == "0", "an unchanged node restarted")
+    require_condition(
+        lambda: cluster.try_cli("host ok-to-stop spare").returncode == 0,
+        30,
+        "ok-to-stop",
+    )
+    host.run_shell("echo '# Changed.' >> /etc/qvol/qvol.toml; systemctl reload qvol")
+    state = host.run_shell(f"systemctl show -P MainPID qvol; {count_restarts}").split()
+    check_promise(state == [pid, "1"], f"{state=} after the reload of {pid}")

@@ -38,3 +38,5 @@ been forgotten. Keeping all would undo acknowledged writes after a revert that w
 
 Random search missed eight of the model's counterexamples, so each is a scenario of the same name in `crates/qvol-sim/tests/scenarios/snapshots/counterexamples.rs`.
 The three `base_read` schedules came from clones that read their parent's replicas. Their scenarios use snapshot reads.
+Three more scenarios cover leases, chunks and repairs. Each of the 14 fails with its rule disabled. `read_checks_epoch_only` also needs the storage's
+own check of the cut disabled. `base_read_by_id` then fails on the command's outcome, since no replica is asked for a snapshot by id.

@@ -272,7 +272,7 @@ async fn get_metrics(State(service): Shared) -> impl IntoResponse {
         Some(host) => voter_watch::list_volumes_without_voters(cluster, &catalog, host).await,
         None => Vec::new(),
     };
-    let snapshot = metrics::Snapshot {
+    let scrape = metrics::Scrape {
         host,
         catalog,
         volumes_without_voters,
@@ -281,7 +281,7 @@ async fn get_metrics(State(service): Shared) -> impl IntoResponse {
         certificate_expiry: service.credentials.get_expiry(),
     };
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    let text = snapshot.encode_text().map_err(|error| ApiError::unavailable(error.to_string()));
+    let text = scrape.encode_text().map_err(|error| ApiError::unavailable(error.to_string()));
     ([(CONTENT_TYPE, content_type)], text)
 }
 

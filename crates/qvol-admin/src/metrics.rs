@@ -19,7 +19,7 @@ use qvol_core::{
 use qvol_transport::credentials::Role;
 
 #[derive(Debug)]
-pub struct Snapshot {
+pub struct Scrape {
     /// `None` if the event loop did not answer.
     pub host: Option<HostStatus>,
     pub catalog: CatalogCopy,
@@ -29,7 +29,7 @@ pub struct Snapshot {
     pub certificate_expiry: SystemTime,
 }
 
-impl Snapshot {
+impl Scrape {
     pub fn encode_text(self) -> Result<String, fmt::Error> {
         let mut registry = Registry::with_prefix("qvol");
         registry.register_collector(Box::new(self));
@@ -39,7 +39,7 @@ impl Snapshot {
     }
 }
 
-impl Collector for Snapshot {
+impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let mut writer = MetricWriter(encoder);
         let version = [(env!("CARGO_PKG_VERSION"), 1.0)];

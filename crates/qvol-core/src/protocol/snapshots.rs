@@ -77,7 +77,7 @@ pub struct SnapshotState {
     /// The `sequence` that last extended `released_ranges`.
     pub(crate) release_sequence: u64,
     /// The last entry that got its index before the newest cut. Its space check did not know that cut.
-    pub(crate) last_unchecked_entry: (Epoch, LogIndex),
+    last_unchecked_entry: (Epoch, LogIndex),
 }
 
 impl SnapshotState {
@@ -114,6 +114,12 @@ impl SnapshotState {
     /// Whether the controller has a deletion or a revert to finish.
     pub(crate) fn has_pending_work(&self) -> bool {
         !self.dead_ranges.is_empty() || self.needs_release()
+    }
+
+    /// Whether the entry follows the newest cut, and passed its space check before that cut existed.
+    pub(crate) fn is_unchecked_entry(&self, epoch: Epoch, index: LogIndex) -> bool {
+        (epoch, index) <= self.last_unchecked_entry
+            && self.list_cuts().next_back().is_some_and(|cut| cut < index)
     }
 
     pub(crate) fn get_max_counter(&self) -> u64 {
@@ -232,5 +238,46 @@ impl VolumeConfig {
     /// Returns `None` if the volume has never had a snapshot, so that a takeover changes nothing.
     pub(crate) fn get_snapshot_state_version(&self) -> SnapshotStateVersion {
         Some((self.version.epoch, self.snapshots.sequence)).filter(|(_, sequence)| *sequence > 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn add_snapshot(state: &mut SnapshotState, id: u64, cut: LogIndex) {
+        let snapshot = Snapshot {
+            id: SnapshotId(id),
+            name: format!("s{id}"),
+            config_version: ConfigVersion::default(),
+            unix_time: 0,
+            size_bytes: 4096,
+            cut,
+            is_deleted: false,
+            is_incomplete: false,
+        };
+        state.add_snapshot(snapshot, Default::default()).unwrap();
+    }
+
+    #[test]
+    fn recovery_keeps_a_forgotten_range_of_its_source_and_drops_an_uncommitted_one() {
+        let mut base = SnapshotState::default();
+        add_snapshot(&mut base, 1, 5);
+        let mut source = base.clone();
+        source.revert_to(SnapshotId(1), 9, false).unwrap();
+
+        let mut without_revert = base.clone();
+        add_snapshot(&mut without_revert, 2, 12);
+        assert!(without_revert.plan_recovery(&source, Some(9)).dead_ranges.is_empty());
+
+        let mut forgotten = source.clone();
+        forgotten.release_marked();
+        forgotten.forget_ranges();
+        add_snapshot(&mut forgotten, 2, 9);
+        assert_eq!(forgotten.plan_recovery(&source, Some(9)).dead_ranges, source.dead_ranges);
+        // This source is complete through the second cut, and has missed the revert.
+        let recovered = forgotten.plan_recovery(&base, Some(9));
+        let marks = Vec::from_iter(recovered.list_snapshots().map(|it| it.is_incomplete));
+        assert_eq!(marks, [false, true]);
     }
 }

@@ -482,8 +482,8 @@ impl Replica {
         if !self.holds_entry(disk, &entry) {
             // A refusal would only cost a takeover, which recovers the entry.
             let is_needed_discard = is_space_short && entry.operation.get_payload_bytes() == 0;
-            let precedes_cut = (epoch, index) <= snapshots.last_unchecked_entry;
-            let result = if epoch == promised && !is_needed_discard && !precedes_cut {
+            let is_unchecked = snapshots.is_unchecked_entry(epoch, index);
+            let result = if epoch == promised && !is_needed_discard && !is_unchecked {
                 disk.storage.append_entry(self.id, entry)
             } else {
                 disk.storage.append_recovered_entry(self.id, entry)

@@ -74,7 +74,7 @@ impl CredentialsError {
 
 /// The contents of a credentials directory at one time.
 #[derive(Debug)]
-struct Snapshot {
+struct LoadedCredentials {
     /// The number of reloads that have loaded a new CA, or a certificate of another CA.
     rotation_count: u64,
     /// The number of reloads that have removed a CA.
@@ -86,7 +86,7 @@ struct Snapshot {
     client_verifier: Arc<dyn ClientCertVerifier>,
 }
 
-impl Snapshot {
+impl LoadedCredentials {
     fn load(directory: &Path, previous: Option<&Self>) -> Result<Self, CredentialsError> {
         let ca_path = directory.join(CA_CERTIFICATE_FILE);
         let certificate_path = directory.join(CERTIFICATE_FILE);
@@ -149,17 +149,17 @@ impl Snapshot {
 #[derive(Clone, Debug)]
 pub struct Credentials {
     directory: Arc<Path>,
-    snapshot: Arc<RwLock<Arc<Snapshot>>>,
+    loaded: Arc<RwLock<Arc<LoadedCredentials>>>,
     peers: Arc<PeerTable>,
     policy: Arc<RwLock<Arc<qvol_core::ClusterPolicy>>>,
 }
 
 impl Credentials {
     pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
-        let snapshot = Arc::new(RwLock::new(Arc::new(Snapshot::load(directory, None)?)));
+        let loaded = Arc::new(RwLock::new(Arc::new(LoadedCredentials::load(directory, None)?)));
         Ok(Self {
             directory: directory.into(),
-            snapshot,
+            loaded,
             peers: Arc::default(),
             policy: Arc::default(),
         })
@@ -167,15 +167,15 @@ impl Credentials {
 
     /// Reads the directory again. After an error the previous credentials stay in use.
     pub fn reload(&self) -> Result<(), CredentialsError> {
-        let snapshot = Snapshot::load(&self.directory, Some(&self.get_snapshot()))?;
+        let loaded = LoadedCredentials::load(&self.directory, Some(&self.get_loaded()))?;
         let identity = self.get_identity();
-        if snapshot.leaf.identity != identity {
+        if loaded.leaf.identity != identity {
             return Err(CredentialsError::invalid_file(
                 &self.directory.join(CERTIFICATE_FILE),
-                format!("it names {}, but this process is {identity}", snapshot.leaf.identity),
+                format!("it names {}, but this process is {identity}", loaded.leaf.identity),
             ));
         }
-        *self.snapshot.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(snapshot);
+        *self.loaded.write().unwrap_or_else(PoisonError::into_inner) = Arc::new(loaded);
         Ok(())
     }
 
@@ -184,12 +184,12 @@ impl Credentials {
     }
 
     pub fn get_identity(&self) -> Identity {
-        self.get_snapshot().leaf.identity.clone()
+        self.get_loaded().leaf.identity.clone()
     }
 
     /// Returns the time at which the certificate expires.
     pub fn get_expiry(&self) -> SystemTime {
-        self.get_snapshot().leaf.expiry
+        self.get_loaded().leaf.expiry
     }
 
     /// Returns the expiry of this certificate, and the earliest of each other role's connected peers.
@@ -210,18 +210,18 @@ impl Credentials {
 
     /// Returns the name of the CA that signed the certificate.
     pub fn get_authority_name(&self) -> String {
-        self.get_snapshot().leaf.authority.clone()
+        self.get_loaded().leaf.authority.clone()
     }
 
     pub fn list_trusted_authority_names(&self) -> Vec<String> {
-        self.get_snapshot().authority_names.clone()
+        self.get_loaded().authority_names.clone()
     }
 
     pub(crate) fn get_rotation_count(&self) -> u64 {
-        self.get_snapshot().rotation_count
+        self.get_loaded().rotation_count
     }
 
-    fn get_snapshot(&self) -> Arc<Snapshot> {
-        self.snapshot.read().unwrap_or_else(PoisonError::into_inner).clone()
+    fn get_loaded(&self) -> Arc<LoadedCredentials> {
+        self.loaded.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }

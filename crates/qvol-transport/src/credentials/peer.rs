@@ -41,7 +41,7 @@ pub struct PeerCertificate {
     serial: String,
     chain: Vec<CertificateDer<'static>>,
     expiry: SystemTime,
-    /// The [`Snapshot::withdrawal_count`] under which `chain` is known to be trusted.
+    /// The [`LoadedCredentials::withdrawal_count`] under which `chain` is known to be trusted.
     withdrawal_count: u64,
 }
 
@@ -97,12 +97,12 @@ impl PeerCertificate {
     /// expired. It verifies a signature only after a reload has removed a CA.
     pub fn check_trust(&mut self) -> Result<(), rustls::Error> {
         self.credentials.check_revocation(&self.identity, &self.serial)?;
-        let snapshot = self.credentials.get_snapshot();
-        if self.withdrawal_count != snapshot.withdrawal_count {
+        let loaded = self.credentials.get_loaded();
+        if self.withdrawal_count != loaded.withdrawal_count {
             let time = SystemTime::now().min(self.expiry).duration_since(SystemTime::UNIX_EPOCH);
             let time = UnixTime::since_unix_epoch(time.unwrap_or_default());
-            snapshot.client_verifier.verify_client_cert(&self.chain[0], &self.chain[1..], time)?;
-            self.withdrawal_count = snapshot.withdrawal_count;
+            loaded.client_verifier.verify_client_cert(&self.chain[0], &self.chain[1..], time)?;
+            self.withdrawal_count = loaded.withdrawal_count;
         }
         Ok(())
     }

@@ -125,7 +125,7 @@ struct Policy {
 
 impl Policy {
     fn check_identity(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
-        let cluster = self.credentials.get_snapshot().leaf.identity.cluster;
+        let cluster = self.credentials.get_loaded().leaf.identity.cluster;
         let reason = match parse_certificate(certificate) {
             Err(reason) => reason,
             Ok(Leaf { identity: peer, .. }) if peer.cluster != cluster => {
@@ -183,7 +183,7 @@ impl ServerCertVerifier for Policy {
         self.check_identity(certificate)?;
         verify_server_cert_signed_by_trust_anchor(
             &ParsedCertificate::try_from(certificate)?,
-            &self.credentials.get_snapshot().roots,
+            &self.credentials.get_loaded().roots,
             intermediates,
             now,
             PROVIDER.signature_verification_algorithms.all,
@@ -206,8 +206,8 @@ impl ClientCertVerifier for Policy {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         self.check_identity(certificate)?;
-        let snapshot = self.credentials.get_snapshot();
-        snapshot.client_verifier.verify_client_cert(certificate, intermediates, now)
+        let loaded = self.credentials.get_loaded();
+        loaded.client_verifier.verify_client_cert(certificate, intermediates, now)
     }
 
     implement_signature_checks!();
@@ -215,13 +215,13 @@ impl ClientCertVerifier for Policy {
 
 impl ResolvesServerCert for Policy {
     fn resolve(&self, _hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(self.credentials.get_snapshot().certified_key.clone())
+        Some(self.credentials.get_loaded().certified_key.clone())
     }
 }
 
 impl ResolvesClientCert for Policy {
     fn resolve(&self, _hints: &[&[u8]], _schemes: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
-        Some(self.credentials.get_snapshot().certified_key.clone())
+        Some(self.credentials.get_loaded().certified_key.clone())
     }
 
     fn has_certs(&self) -> bool {

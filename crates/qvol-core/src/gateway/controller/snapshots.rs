@@ -73,3 +73,26 @@ pub(super) fn finish_commands(context: &mut Context, replication: &mut Replicati
         replication.propose_config(context, None, |config| config.snapshots.forget_ranges());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{super::replication::tests::start_replication, *};
+    use crate::{ReplicaReply, ReplicaReport};
+
+    #[test]
+    fn a_member_that_imports_or_may_import_refuses_a_snapshot() {
+        let (mut context, mut replication) = start_replication();
+        let mut try_snapshot = |follower_index, is_importing, has_finished_imports| {
+            let report = ReplicaReport { is_importing, ..ReplicaReport::default() };
+            replication.handle_reply(&mut context, follower_index, ReplicaReply::Report(report));
+            let config = VolumeConfig::clone(replication.get_config());
+            let mut draft = VolumeConfig { has_finished_imports, ..config };
+            add_snapshot(&context, &replication, SnapshotId(1), "first", &mut draft)
+                .map(|is_added| is_added && draft.has_finished_imports)
+        };
+        assert_eq!(try_snapshot(0, false, true), Ok(true));
+        assert!(try_snapshot(1, false, false).unwrap_err().contains("may be importing"));
+        assert!(try_snapshot(2, true, false).unwrap_err().contains("is importing"));
+        assert_eq!(try_snapshot(2, false, false), Ok(true));
+    }
+}

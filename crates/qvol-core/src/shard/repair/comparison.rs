@@ -248,6 +248,15 @@ mod tests {
     }
 
     #[test]
+    fn layers_are_compared_separately_and_a_missing_discard_differs_above_the_first() {
+        let whole = build_list(9, &[(0, 1, 1), (0, 6, 2), (1, 2, 1), (1, 7, 0), (2, 3, 0)]);
+        let other = build_list(9, &[(0, 6, 2), (1, 2, 1)]);
+        let find_outdated = |versions| whole.find_layer_differences(&other, versions).outdated;
+        assert_eq!(find_outdated(1..=5), RangeSet::from_iter(Some(0..1)));
+        assert_eq!(find_outdated(6..=LIVE_CUT), RangeSet::from_iter(Some(1..2)));
+    }
+
+    #[test]
     fn only_a_version_that_a_replica_claims_and_lacks_is_a_difference() {
         let newer =
             build_list(9, &[(0, 1, 1), (1, 5, 2), (2, 6, 3), (3, 4, 0), (5, 3, 1), (7, 2, 4)]);

@@ -156,6 +156,28 @@ fn full_disks_refuse_only_the_overwrites_that_a_snapshot_holds() {
 }
 
 #[test]
+fn full_disks_take_an_overwrite_that_got_its_index_before_the_cut() {
+    run_scenario(|cluster| {
+        let writer = cluster.attach_remote_writer();
+        cluster.write(writer, X);
+        cluster.run_for(from_millis(500));
+        let entries = cluster.intercept(Action::Hold, ANY, ANY, match_request!(Append { .. }));
+        let write = cluster.start_write(writer, X);
+        cluster.wait_for_match(entries);
+        create_snapshot(cluster, "first");
+        for node in [A, B, C] {
+            cluster
+                .set_disk_conditions(node, DiskConditions { is_full: true, ..Default::default() });
+        }
+        cluster.run_for(from_millis(300));
+        let epoch_count = cluster.count_epochs(VOLUME);
+        cluster.remove_rules(&[entries]);
+        cluster.finish_write(write);
+        assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+    });
+}
+
+#[test]
 fn a_recovery_keeps_the_snapshots_and_marks_those_that_its_source_lacks() {
     for storage in STORAGE_KINDS {
         let cluster = &mut Cluster::new(WorldOptions { storage, ..build_options() }, 16 * 4096);

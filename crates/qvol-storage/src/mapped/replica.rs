@@ -330,7 +330,14 @@ impl Replica {
         let end =
             map.list_runs(self.root, blocks.clone(), (view, &self.layers), summarize, &mut runs)?;
         if view != View::AllLayers && !is_disjoint(&runs) {
-            runs = flatten_runs(runs, |_, _| {});
+            // The newest run of a small read often hides all others.
+            let newest = (0..runs.len()).max_by_key(|index| runs[*index].version).unwrap_or(0);
+            if runs[newest].blocks == (blocks.start..end) {
+                runs.swap(0, newest);
+                runs.truncate(1);
+            } else {
+                runs = flatten_runs(runs, |_, _| {});
+            }
         }
         if !source_runs.is_empty() {
             let source_runs = source_runs.into_iter().take_while(|run| run.blocks.start < end);

@@ -14,6 +14,7 @@ use crate::{
         FIRST, Harness, RECOVERY_INDEX, SECOND, TestDisk, build_data, build_write, build_zero,
     },
     mapped_space::{apply_all, assert_clean, create_harness, fill_disk, write_blocks},
+    sparse_samples::{Driver, Sample, verify_runs},
 };
 
 const MIB: u64 = 1 << 20;
@@ -323,4 +324,40 @@ fn blocks_of_a_lost_leaf_are_corrupt_at_each_cut_even_if_version_1_is_dead() {
         harness.run_for(Duration::from_secs(5));
         harness = harness.restart(|_| {});
     }
+}
+
+/// The controller takes no snapshot then, but a member that was away may still have files to import.
+#[test]
+fn import_keeps_both_layers_of_a_replica_that_gets_a_cut() {
+    const BLOCKS: Range<u64> = 0..2624;
+    let read_versions = |harness: &mut Harness, cut| {
+        let read_runs =
+            |start| match harness.run_query(FIRST, Query::new_blocks(start..start + 64, cut)) {
+                Ok(QueryResult::Blocks(runs)) => runs,
+                other => panic!("{other:?}"),
+            };
+        verify_runs(&Vec::from_iter(BLOCKS.step_by(64).flat_map(read_runs)))
+    };
+    let (mut harness, mut driver) = (Sample::load(0).open(), Driver::default());
+    let snapshot = read_versions(&mut harness, LIVE_CUT);
+    let (cut, mut live) = (add_cut(&mut harness), snapshot.clone());
+    for (blocks, is_data) in
+        [(10..50, true), (256..1500, false), (700..701, true), (2000..2064, true)]
+    {
+        let index = get_commit_index(&harness) + 1;
+        let operation =
+            if is_data { build_write(blocks.clone(), index) } else { build_zero(blocks.clone()) };
+        harness.apply(FIRST, operation).unwrap();
+        live.insert(blocks, (index, is_data));
+    }
+    for _ in 0..2 {
+        harness.run_for(Duration::from_secs(5));
+        assert_eq!(read_versions(&mut harness, cut), snapshot);
+        assert_eq!(read_versions(&mut harness, LIVE_CUT), live);
+        while driver.advance(&mut harness) {
+            harness.run_step();
+        }
+    }
+    assert_eq!(harness.get_import_progress(FIRST), None);
+    assert_clean(&mut harness);
 }

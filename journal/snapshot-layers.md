@@ -22,6 +22,7 @@ A lost page stands for corrupt blocks at the lowest version that is not dead. Ve
 A list of differences includes stored corrupt blocks, or a backup would silently omit what such a page described.
 
 **What failed.** The list of differences skipped old subtrees, and then reported a corrupt run of an overlay that the skipped subtree hid. The model test found it in seeds 12 and 75.
+Seed 1417 of the model test stored a version of a forgotten range, which the contract forbids. A dead version in its layer then decided whether it survived, by the time of the merge. The test now keeps that rule.
 The first test of the bound on deferred discards never reached it, because 42 discards shared a leaf.
 
 **Measured** with `engine_bench`, 512 MiB and 5,000 scattered overwrites after each snapshot, on a machine with a load of 30 to 40. `docs/storage.md` has the table.

@@ -371,6 +371,7 @@ pub trait Storage {
     /// There are at most [`crate::MAX_CUT_COUNT`] cuts, and a new one is at or above every applied
     /// version. New dead versions start right above a cut, or at 1. A released version stays dead until
     /// [`Self::get_purged_versions`] has included it, and is never stored again afterwards.
+    /// A removed cut may return, and a release may be undone, but what they kept is then undefined.
     fn set_layers(&mut self, replica: ReplicaId, layers: Layers);
     fn get_layers(&self, replica: ReplicaId) -> Option<&Layers>;
     /// Returns released versions that no crash brings back. It gains each of them without further calls.

@@ -179,6 +179,8 @@ pub struct Scenario<M: Machine> {
     staged_calls: Option<Vec<(ReplicaId, Call)>>,
     /// The highest version that was drawn for each replica. Absent if the layers stay flat.
     max_versions: Option<BTreeMap<ReplicaId, LogIndex>>,
+    /// They were released and are no longer dead. [`Storage::set_layers`] forbids storing them again.
+    forgotten_versions: BTreeMap<ReplicaId, RangeSet<LogIndex>>,
 }
 
 fn build_simulated_scenario(seed: u64, error_count: u32) -> Scenario<SimulatedMachine> {
@@ -209,6 +211,7 @@ impl<M: Machine> Scenario<M> {
             next_id: 0,
             staged_calls: None,
             max_versions: None,
+            forgotten_versions: BTreeMap::new(),
         }
     }
 
@@ -274,10 +277,13 @@ impl<M: Machine> Scenario<M> {
         let max_versions = self.max_versions.as_mut().unwrap();
         let max_version = *max_versions.entry(replica).or_default();
         if self.rng.u8(..16) == 0 {
-            let (layers, purged) = (
+            let (layers, mut purged) = (
                 self.model.get_layers(replica).unwrap(),
                 self.harness.get_purged_versions(replica),
             );
+            if self.model.get_tail(replica).iter().any(|entry| purged.contains(&entry.index)) {
+                purged.clear();
+            }
             return Call::SetLayers(draw_layers(&mut self.rng, layers, max_version, &purged));
         }
         let mut call = self.draw_call(replica);
@@ -314,6 +320,20 @@ impl<M: Machine> Scenario<M> {
     }
 
     fn call(&mut self, replica: ReplicaId, call: Call) {
+        let forgotten = self.forgotten_versions.entry(replica).or_default();
+        match &call {
+            Call::Append(Entry { index: version, .. }) | Call::Repair(BlockRun { version, .. })
+                if forgotten.contains(version) =>
+            {
+                return;
+            }
+            Call::SetLayers(layers) => {
+                let released = self.model.get_layers(replica).unwrap().get_released_versions();
+                forgotten
+                    .extend(released.iter().flat_map(|it| layers.get_dead_versions().gaps(it)));
+            }
+            _ => {}
+        }
         match call.clone().apply(&mut self.harness.engine, replica) {
             Ok(()) => call.clone().apply(&mut self.model, replica).unwrap(),
             Err(StorageError::Busy | StorageError::NoSpace) => return,

@@ -77,6 +77,18 @@ A second review found three more stalls:
 
 An override command for a sole unconfirmed copy was not added. Starting an empty host under the lost one's name is that override, and needs no store and no new state.
 
+## Turns on disks that are short of space
+
+Such disks took no turns, so old files that were zeroed in place reached all three copies. Two replicas that overlapped could also pass by agreeing with each other.
+
+| Option | Result |
+|---|---|
+| Always take turns | Two of three disks fill with overwrites while they wait, and guests get `ENOSPC` |
+| Compare only with the last replica | If its host is dead, the first holds the turn for ever |
+| Only the last replica must wait, and each answer says whether its copy is verified | Chosen. The other two are a majority, so guests write on if the last one's disk fills |
+
+A defect can still reach two copies on such disks. A full peer cannot catch up, so it is compared as it is; otherwise the last replica and the first would wait for each other.
+
 ## Evidence
 
 The commit "Archive sparse directories that lost power under load" has the generator of `tests/data/aged`. Three of its 200 directories are kept.

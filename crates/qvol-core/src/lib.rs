@@ -86,8 +86,8 @@ pub use protocol::history::{EpochArchive, EpochHistory};
 pub use protocol::limits::{LimitsChange, RequestShare, VolumeLimits, Weight};
 pub use protocol::message::{Channel, MAX_MESSAGE_BYTES, Message};
 pub use protocol::replica::{
-    Credit, Lease, Promise, ReplicaAddress, ReplicaReply, ReplicaReport, ReplicaRequest,
-    ResyncOrder,
+    Credit, ImportReference, Lease, Promise, ReplicaAddress, ReplicaReply, ReplicaReport,
+    ReplicaRequest, ResyncOrder,
 };
 pub use protocol::session::{
     ClientStates, ConnectedClient, ControllerMessage, FrontendMessage, ReadKind, SessionAddress,

@@ -175,6 +175,7 @@ pub enum ReplicaReply {
     Versions {
         token: u64,
         versions: VersionList,
+        reference: ImportReference,
     },
     /// The turn has passed once the replica has imported and compared its blocks, or never will.
     ImportTurn {
@@ -290,6 +291,17 @@ impl ReplicaRequest {
     pub fn is_scan(&self) -> bool {
         matches!(self, Self::Scan { .. } | Self::ListVersions { .. } | Self::AskImportTurn)
     }
+}
+
+/// What a replica's blocks prove about another replica's import.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ImportReference {
+    /// No import has copied them, or the copy has passed its comparison.
+    Verified,
+    /// The same, on a full disk, so the replica may never catch up.
+    Full,
+    /// They are lost, or a defect of the import may have changed them.
+    Unverified,
 }
 
 impl ReplicaReply {

@@ -121,10 +121,10 @@ impl<S: Storage> Shard<S> {
                 self.set.admit_request(context, from, address, request);
             }
             Message::ToReplica(..) => self.rollback_check.hold_request(context, from, message),
-            Message::FromReplica(peer, ReplicaReply::Versions { token, versions }) => {
+            Message::FromReplica(peer, ReplicaReply::Versions { token, versions, reference }) => {
                 scrubber.finish_comparison(context, replicas, token, &versions);
                 self.set.confirmer.handle_versions(peer.replica, token, &versions);
-                self.set.importer.handle_versions(token, &versions);
+                self.set.importer.handle_versions(token, &versions, reference);
             }
             Message::FromReplica(peer, ReplicaReply::ImportTurn { has_passed }) => {
                 self.set.importer.handle_turn(&mut self.set.replicas, peer, has_passed);

@@ -146,7 +146,8 @@ impl<S: Storage> ReplicaSet<S> {
                 if self.replicas.get(&address.replica).is_none_or(|it| !it.is_intact()) =>
             {
                 let versions = VersionList::new(blocks.clone(), 0, &[]);
-                let reply = ReplicaReply::Versions { token: *token, versions };
+                let reference = crate::ImportReference::Unverified;
+                let reply = ReplicaReply::Versions { token: *token, versions, reference };
                 return context.send(from, Message::FromReplica(address, reply));
             }
             _ => {}
@@ -381,7 +382,8 @@ impl<S: Storage> ReplicaSet<S> {
                     let mut versions =
                         VersionList::new(first_block..next_block, complete_index, &runs);
                     versions.snapshot_sequence = replica.find_result_sequence(snapshots);
-                    let reply = ReplicaReply::Versions { token, versions };
+                    let reference = replica.get_import_reference(&self.disk);
+                    let reply = ReplicaReply::Versions { token, versions, reference };
                     context.send(node, Message::FromReplica(address, reply));
                 }
             }

@@ -62,8 +62,8 @@ define_message_kinds! {
         [ToReplica(address, ReplicaRequest::Query { token, commit_index, query, snapshot_sequence })]
     23 (address, token, is_complete, result, snapshot_sequence):
         [FromReplica(address, ReplicaReply::QueryResult { token, is_complete, result, snapshot_sequence })]
-    24 (address, token, versions):
-        [FromReplica(address, ReplicaReply::Versions { token, versions })]
+    24 (address, token, versions, reference):
+        [FromReplica(address, ReplicaReply::Versions { token, versions, reference })]
     32 (address, number, kind, offset, length, is_retry, flow, share, snapshot):
         [ToController(
             address,

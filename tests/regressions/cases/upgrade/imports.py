@@ -248,7 +248,7 @@ def first_host_is_dead():
     wait_for_imports(cluster)
 
 
-@register_case("moved", "emptied")
+@register_case("moved", "emptied", "emptied_short")
 def block_files_vanish_after_the_start(variant):
     """On all hosts, before the import reads them. The operator then puts them back."""
     cluster = DevCluster(3, {"wal_size": "4MiB"}, program="QVOL_0_2_0")
@@ -257,13 +257,15 @@ def block_files_vanish_after_the_start(variant):
     cluster.write_block("node1", index=16000)
     time.sleep(4)
     cluster.stop_nodes(*cluster.nodes)
+    if variant == "emptied_short":
+        cluster.edit_config(r"(?m)^wal_size = .*$", r'\g<0>\ncapacity = "82MiB"')
     cluster.program, backups = get_program(), {}
     for name in cluster.nodes:
         paths = list(cluster.nodes[name].data_directory.glob("*.blocks-?"))
         contents = {path: path.read_bytes() for path in paths}
         cluster.start_nodes(name)
         for path in paths:
-            if variant == "emptied":
+            if variant != "moved":
                 overwrite_file(path, 0, bytes(len(contents[path])))
             else:
                 path.unlink()
@@ -454,6 +456,29 @@ def difference_stops_the_other_replicas():
 
 
 @register_case()
+def overlapping_replicas_do_not_verify_each_other():
+    """The first host loses its turn and returns. It has the same wrong data as the second."""
+    cluster = DevCluster(3, {"replace_delay": "2s"}, program="QVOL_OLD")
+    cluster.create_volume(size="64MiB")
+    cluster.write_block("node1")
+    locations = {name: cluster.find_block(name) for name in cluster.nodes}
+    time.sleep(2)
+    cluster.stop_nodes(*cluster.nodes)
+    first, second, last = sort_by_import_turn(cluster)
+    for name in (first, second):
+        overwrite_file(*locations[name], build_block("wrong", 0))
+    restart_on_new_version(cluster, second, last)
+    require_condition(
+        lambda: not list_sparse_files(cluster, second), 30, "the second import"
+    )
+    cluster.start_nodes(first)
+    is_imported = wait_until(lambda: not list_sparse_files(cluster, last), 15)
+    check_promise(not is_imported, "the only intact copy has not waited")
+    cluster.write_block("node1", "new")
+    wait_for_imports(cluster)
+
+
+@register_case()
 def block_is_corrupt_on_all_replicas():
     """It holds the turn. Status names its offset, and a discard of that block ends the imports."""
     cluster = DevCluster(3, program="QVOL_0_2_0")
@@ -480,15 +505,19 @@ def block_is_corrupt_on_all_replicas():
 
 @register_case("short", "ample")
 def host_starts_alone(variant):
-    """It waits for a majority and for its turn, unless it is short of space."""
+    """The second replica waits. If it is short of space, it starts once the last one is there to wait."""
     capacity = {"short": "82MiB", "ample": "1GiB"}[variant]
     cluster = DevCluster(3, {"wal_size": "4MiB"}, program="QVOL_0_2_0")
     cluster.create_volume(size="64MiB")
     cluster.fill_volume("node1", 64)
     time.sleep(4)
     cluster.edit_config(r"(?m)^wal_size = .*$", rf'\g<0>\ncapacity = "{capacity}"')
-    restart_on_new_version(cluster, "node1")
-    is_imported = wait_until(lambda: not list_sparse_files(cluster, "node1"), 20)
+    _, second, last = sort_by_import_turn(cluster)
+    restart_on_new_version(cluster, second)
+    is_imported = wait_until(lambda: not list_sparse_files(cluster, second), 5)
+    check_promise(not is_imported, "it has not waited for another copy")
+    cluster.start_nodes(last)
+    is_imported = wait_until(lambda: not list_sparse_files(cluster, second), 20)
     check_promise(is_imported == (variant == "short"), f"{is_imported=}")
 
 

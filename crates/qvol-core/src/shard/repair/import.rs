@@ -1,7 +1,8 @@
 //! Copies the blocks that are still in an earlier release's files, one replica of the disk at a time.
 //!
 //! A volume's replicas take turns, in the order of their ids, and each is compared with another before
-//! the next one starts. So a defect of the import cannot destroy all copies. See `docs/import.md`.
+//! the next one starts. Others may overlap, but the last always waits, and no comparison counts against
+//! an unverified copy. So a defect of the import cannot destroy all copies. See `docs/import.md`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,9 +13,9 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
-    BLOCK_BYTES, BlockContent, BlockData, BlockRun, IMPORT_CHUNK_BYTES, ImportState, ImportStatus,
-    LogIndex, MAX_ENTRY_BLOCKS, MAX_VOLUME_BLOCKS, Member, QueryResult, ReplicaAddress, ReplicaId,
-    ReplicaRequest, Storage, StorageError,
+    BLOCK_BYTES, BlockContent, BlockData, BlockRun, IMPORT_CHUNK_BYTES, ImportReference,
+    ImportState, ImportStatus, LogIndex, MAX_ENTRY_BLOCKS, MAX_VOLUME_BLOCKS, Member, QueryResult,
+    ReplicaAddress, ReplicaId, ReplicaRequest, Storage, StorageError,
     shard::{
         VersionList,
         acceptor::Replica,
@@ -41,6 +42,10 @@ pub(crate) struct ReplicaImport {
     finished_peers: BTreeSet<ReplicaId>,
     /// When each other predecessor got its oldest unanswered request, while the volume had a controller.
     asked_at: BTreeMap<ReplicaId, Duration>,
+    /// The later voter whose last answer was that it still has its old files.
+    waiting_successor: Option<ReplicaId>,
+    /// The peers whose last answer was [`ImportReference::Unverified`].
+    unverified_peers: BTreeSet<ReplicaId>,
     retry_at: Duration,
     /// The block at which the last chunk failed, for a reason that the next attempt may find again.
     failed_block: Option<u64>,
@@ -109,7 +114,7 @@ impl ImportChunk {
 /// The first one goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    /// Guests would soon get `ENOSPC`, so it waits for no turn, no resync and no throttle.
+    /// Guests would soon get `ENOSPC`, so it waits for no resync and no throttle.
     SpaceIsShort,
     Comparison,
     Started,
@@ -151,6 +156,27 @@ impl Replica {
             }
     }
 
+    pub fn get_import_reference(&self, disk: &Disk<impl Storage>) -> ImportReference {
+        if self.record.needs_import_comparison {
+            ImportReference::Unverified
+        } else if disk.storage.get_space().is_full {
+            ImportReference::Full
+        } else {
+            ImportReference::Verified
+        }
+    }
+
+    /// Returns the voter whose turn is the last, unless that is this replica.
+    fn find_last_importer(&self) -> Option<Member> {
+        self.list_peer_voters().max_by_key(|it| it.replica).filter(|it| it.replica > self.id)
+    }
+
+    /// Whether another copy stays in its old files until this one has been compared.
+    fn has_waiting_successor(&self) -> bool {
+        (self.find_last_importer())
+            .is_some_and(|it| Some(it.replica) == self.import.waiting_successor)
+    }
+
     fn list_import_predecessors(&self) -> impl Iterator<Item = Member> {
         let members = self.record.config.iter().flat_map(|config| config.get_members());
         members
@@ -180,17 +206,17 @@ impl Replica {
             return (self.record.needs_import_comparison && self.has_controller(now))
                 .then_some(plan);
         };
-        let rank = if progress.is_space_short {
-            Rank::SpaceIsShort
-        } else if progress.blocks.start > 0 {
-            Rank::Started
-        } else if self.has_import_turn(context) {
-            Rank::NotStarted
-        } else {
-            return None;
+        let is_started = progress.blocks.start > 0;
+        let may_copy = is_started
+            || self.has_import_turn(context)
+            || (progress.is_space_short && self.has_waiting_successor());
+        let rank = match (progress.is_space_short, is_started) {
+            (true, _) => Rank::SpaceIsShort,
+            (false, true) => Rank::Started,
+            (false, false) => Rank::NotStarted,
         };
         let plan = Plan { rank, blocks: progress.blocks, max_bytes: progress.max_chunk_bytes };
-        (plan.max_bytes > 0).then_some(plan)
+        (may_copy && plan.max_bytes > 0).then_some(plan)
     }
 
     fn postpone_import(&mut self, context: &Context, failed_block: Option<u64>) {
@@ -223,7 +249,8 @@ enum Step {
         first_block: u64,
         complete_index: LogIndex,
     },
-    Comparing(VersionList, PeerComparison),
+    /// The last field is that of the peer's answer.
+    Comparing(VersionList, PeerComparison, ImportReference),
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -248,7 +275,7 @@ impl Importer {
         (self.may_have_work && self.running.is_none()).then_some(time)
     }
 
-    /// Asks the replicas that come first whether they are done.
+    /// Asks the replicas that come first, and the last one, whether they are done.
     pub fn request_turns(
         &mut self,
         context: &mut Context,
@@ -269,6 +296,9 @@ impl Importer {
                 context.send_to_replica(volume, epoch, peer, ReplicaRequest::AskImportTurn);
                 replica.import.asked_at.entry(peer.replica).or_insert(context.now);
             }
+            if let Some(peer) = replica.find_last_importer() {
+                context.send_to_replica(volume, epoch, peer, ReplicaRequest::AskImportTurn);
+            }
             if !replica.has_controller(context.now) {
                 replica.import.asked_at.clear();
             }
@@ -281,6 +311,8 @@ impl Importer {
             if replica.list_import_predecessors().any(|it| it.replica == peer.replica) {
                 replica.import.asked_at.remove(&peer.replica);
                 replica.import.finished_peers.extend(has_passed.then_some(peer.replica));
+            } else if replica.find_last_importer().is_some_and(|it| it.replica == peer.replica) {
+                replica.import.waiting_successor = (!has_passed).then_some(peer.replica);
             }
         }
         self.may_have_work |= has_passed && !self.is_finished;
@@ -294,11 +326,12 @@ impl Importer {
         throttle: &Throttle,
     ) {
         let now = context.now;
-        let is_compared = |(_, step): &mut (_, Step)| matches!(step, Step::Comparing(_, it) if it.is_finished(now));
-        if let Some((id, Step::Comparing(versions, comparison))) = self.running.take_if(is_compared)
+        let is_compared = |(_, step): &mut (_, Step)| matches!(step, Step::Comparing(_, it, _) if it.is_finished(now));
+        if let Some((id, Step::Comparing(versions, comparison, reference))) =
+            self.running.take_if(is_compared)
             && let Some(replica) = replicas.get_mut(&id)
         {
-            finish_comparison(context, disk, replica, &versions, &comparison);
+            finish_comparison(context, disk, replica, &versions, &comparison, reference);
         }
         if self.get_deadline(throttle).is_none_or(|deadline| now < deadline) {
             return;
@@ -378,7 +411,8 @@ impl Importer {
                 let blocks = first_block..next_block;
                 let versions = VersionList::new(blocks.clone(), complete_index, &runs);
                 let comparison = PeerComparison::start(context, replica, [peers[index]], blocks);
-                self.running = Some((id, Step::Comparing(versions, comparison)));
+                self.running =
+                    Some((id, Step::Comparing(versions, comparison, ImportReference::Unverified)));
             }
             Step::Writing | Step::Comparing(..) => {}
         }
@@ -403,14 +437,22 @@ impl Importer {
         }
     }
 
-    pub fn handle_versions(&mut self, token: u64, versions: &VersionList) {
-        if let Some((_, Step::Comparing(_, comparison))) = &mut self.running {
+    pub fn handle_versions(
+        &mut self,
+        token: u64,
+        versions: &VersionList,
+        reference: ImportReference,
+    ) {
+        if let Some((_, Step::Comparing(_, comparison, slot))) = &mut self.running
+            && comparison.pending.contains_key(&token)
+        {
+            *slot = reference;
             comparison.handle_versions(token, versions);
         }
     }
 }
 
-/// Passes the blocks of `versions` only if they are intact, and a complete peer has the same.
+/// Passes the blocks of `versions` only if they are intact, and a usable peer has the same.
 /// Otherwise they are repeated.
 fn finish_comparison(
     context: &mut Context,
@@ -418,12 +460,25 @@ fn finish_comparison(
     replica: &mut Replica,
     versions: &VersionList,
     comparison: &PeerComparison,
+    reference: ImportReference,
 ) {
-    // Once guests have filled the disks, no peer may be able to catch up.
-    let required_index =
-        replica.import.required_index.filter(|_| !disk.storage.get_space().is_full);
-    let answer =
-        comparison.answers.first().filter(|it| Some(it.1.get_complete_index()) >= required_index);
+    let answer = comparison.answers.first().filter(|(peer, peer_versions)| {
+        match reference {
+            ImportReference::Unverified => replica.import.unverified_peers.insert(peer.replica),
+            _ => replica.import.unverified_peers.remove(&peer.replica),
+        };
+        let is_complete = Some(peer_versions.get_complete_index()) >= replica.import.required_index;
+        match reference {
+            ImportReference::Verified => is_complete,
+            ImportReference::Full => true,
+            // If no other copy is left, waiting protects nothing.
+            ImportReference::Unverified => {
+                (is_complete || disk.storage.get_space().is_full)
+                    && (replica.list_peer_voters())
+                        .all(|it| replica.import.unverified_peers.contains(&it.replica))
+            }
+        }
+    });
     let Some((peer, peer_versions)) = answer.filter(|_| replica.is_intact()) else {
         replica.import.failure_count += 1;
         return replica.postpone_import(context, None);

@@ -26,7 +26,7 @@ A revert now deletes every later snapshot, and no earlier one reaches into the r
 every revert for good. By default it still does; `ignores_absent_readers` overrides that. The revert counts as a write, so that tool's delayed write is refused.
 
 **An absent member blocks only the first snapshot of an upgraded volume.** Its report is the only evidence that it has finished its import. Waiting for all members
-each time would have ended snapshots during every outage, so the config records that all have finished. New volumes start with that flag.
+each time would have ended snapshots during every outage, so a config that was converted from an earlier release has a flag, which the first snapshot clears.
 
 **A recovery marks every snapshot that its source did not list.** Comparing the cut with the complete index is not enough: a removed replica can miss a revert that the
 config has since forgotten, and be complete through the cut of a snapshot taken right after it. The source's own dead ranges are kept if they are released, or may have
@@ -34,9 +34,17 @@ been forgotten. Keeping all would undo acknowledged writes after a revert that w
 
 **The scrub compares nothing between a mark and its release.** A replica may have merged under a release that a takeover then dropped, and would look outdated.
 
+**A config without snapshots stores no field for them.** The first version added about 250 bytes to every stored config. That alone shifted the timing of two
+simulated load tests enough to fail them, one with a wait of 900 ms behind a slow link, where 600 ms is its bound. The slow-member rule is therefore sensitive to timing.
+
 ## The model's schedules
 
 Random search missed eight of the model's counterexamples, so each is a scenario of the same name in `crates/qvol-sim/tests/scenarios/snapshots/counterexamples.rs`.
 The three `base_read` schedules came from clones that read their parent's replicas. Their scenarios use snapshot reads.
 Three more scenarios cover leases, chunks and repairs. Each of the 14 fails with its rule disabled. `read_checks_epoch_only` also needs the storage's
 own check of the cut disabled. `base_read_by_id` then fails on the command's outcome, since no replica is asked for a snapshot by id.
+
+## What the random runs found
+
+Seed 1629 on the engine brought reverted writes back. A replica started from an older checkpoint, and replayed the release of a range and the config that forgot it,
+but not the purge between them. The scrub then spread those versions. The engine now keeps a range released until its own checkpoint has purged it.

@@ -55,6 +55,16 @@ fn seeds_pass_with_snapshots() {
     assert!(get_mean(|summary| summary.snapshot_read_count) > 100.0);
 }
 
+/// A start from an older checkpoint brought back the versions of a forgotten range.
+#[test]
+fn seed_that_once_failed_with_snapshots_passes() {
+    check_plans(&[1629], |seed| {
+        let mut plan = Plan::with_snapshots(seed);
+        plan.world.storage = StorageKind::Engine;
+        plan
+    });
+}
+
 #[test]
 fn seeds_that_once_failed_pass() {
     let lines = include_str!("failed_seeds.txt").lines().filter(|line| !line.starts_with('#'));

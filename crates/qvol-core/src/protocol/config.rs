@@ -119,11 +119,11 @@ pub struct VolumeConfig {
     pub min_write_voter_count: u8,
     #[serde(default)]
     pub last_command: Option<crate::CommandRecord>,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "SnapshotState::is_initial")]
     pub snapshots: SnapshotState,
-    /// No member has data of an earlier release left to import, so an absent one blocks no snapshot.
-    #[serde(default)]
-    pub has_finished_imports: bool,
+    /// A member may have data of an earlier release left to import, so an absent one blocks a snapshot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_imports: bool,
 }
 
 impl Serialize for VolumeConfig {
@@ -147,7 +147,7 @@ impl<'de> Deserialize<'de> for VolumeConfig {
 impl VolumeConfig {
     /// Returns the first config of a new volume.
     pub fn new(volume: VolumeId, name: String, size_bytes: u64, voters: Vec<Member>) -> Self {
-        Self { volume, name, size_bytes, voters, has_finished_imports: true, ..Self::default() }
+        Self { volume, name, size_bytes, voters, ..Self::default() }
     }
 
     /// Returns the tombstone of a deleted volume whose last config is unknown.

@@ -81,6 +81,11 @@ pub struct SnapshotState {
 }
 
 impl SnapshotState {
+    /// Whether the volume has never had a snapshot.
+    pub(crate) fn is_initial(&self) -> bool {
+        *self == Self::default()
+    }
+
     /// Returns the snapshots that are not deleted, oldest first.
     pub fn list_snapshots(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
         self.snapshots.iter().filter(|snapshot| !snapshot.is_deleted)

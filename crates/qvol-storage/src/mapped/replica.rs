@@ -104,6 +104,7 @@ impl ReplicaState for Replica {
     }
 
     fn set_layers(&mut self, layers: Layers, generation: Generation) {
+        let layers = self.keep_unpurged_versions(&layers);
         self.overlays.iter_mut().for_each(|overlay| overlay.open_layer = None);
         retain_released(&mut self.purged_versions, &layers);
         self.layer_changes.push((generation, layers.clone()));
@@ -131,6 +132,17 @@ impl ReplicaState for Replica {
 impl Replica {
     pub fn get_layers(&self) -> &Layers {
         &self.layers
+    }
+
+    /// Returns `layers`, with the released versions that they forget and the tree may still hold. A start
+    /// from an older checkpoint replays a range's release and its end, without the purge between them.
+    fn keep_unpurged_versions(&self, layers: &Layers) -> Layers {
+        let mut released = self.layers.get_released_versions().clone();
+        for versions in self.purged_versions.iter().chain(layers.get_dead_versions().iter()) {
+            released.remove(versions.clone());
+        }
+        released.extend(layers.get_released_versions().iter().cloned());
+        Layers::new(layers.get_cuts().iter().copied(), layers.get_dead_versions().clone(), released)
     }
 
     pub fn get_tree_layers(&self) -> &TreeLayers {

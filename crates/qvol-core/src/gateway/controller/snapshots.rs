@@ -22,7 +22,7 @@ pub(super) fn add_snapshot(
                 ));
             }
             None if follower.is_reachable(context) => return Ok(false),
-            None if !draft.has_finished_imports => {
+            None if draft.may_have_imports => {
                 return Err(format!(
                     "its replica on {host} does not answer, and may be importing the data of an \
                      earlier release; retry once the volume is healthy"
@@ -49,7 +49,7 @@ pub(super) fn add_snapshot(
         is_incomplete: false,
     };
     draft.snapshots.add_snapshot(snapshot, (group.get_epoch(), log.get_last_index()))?;
-    draft.has_finished_imports = true;
+    draft.may_have_imports = false;
     Ok(true)
 }
 
@@ -82,17 +82,17 @@ mod tests {
     #[test]
     fn a_member_that_imports_or_may_import_refuses_a_snapshot() {
         let (mut context, mut replication) = start_replication();
-        let mut try_snapshot = |follower_index, is_importing, has_finished_imports| {
+        let mut try_snapshot = |follower_index, is_importing, may_have_imports| {
             let report = ReplicaReport { is_importing, ..ReplicaReport::default() };
             replication.handle_reply(&mut context, follower_index, ReplicaReply::Report(report));
             let config = VolumeConfig::clone(replication.get_config());
-            let mut draft = VolumeConfig { has_finished_imports, ..config };
+            let mut draft = VolumeConfig { may_have_imports, ..config };
             add_snapshot(&context, &replication, SnapshotId(1), "first", &mut draft)
-                .map(|is_added| is_added && draft.has_finished_imports)
+                .map(|is_added| is_added && !draft.may_have_imports)
         };
-        assert_eq!(try_snapshot(0, false, true), Ok(true));
-        assert!(try_snapshot(1, false, false).unwrap_err().contains("may be importing"));
-        assert!(try_snapshot(2, true, false).unwrap_err().contains("is importing"));
-        assert_eq!(try_snapshot(2, false, false), Ok(true));
+        assert_eq!(try_snapshot(0, false, false), Ok(true));
+        assert!(try_snapshot(1, false, true).unwrap_err().contains("may be importing"));
+        assert!(try_snapshot(2, true, true).unwrap_err().contains("is importing"));
+        assert_eq!(try_snapshot(2, false, true), Ok(true));
     }
 }

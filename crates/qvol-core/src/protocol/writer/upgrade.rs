@@ -173,6 +173,7 @@ pub(crate) fn convert_stored_config(mut fields: Map<String, Value>) -> serde_jso
         let state = StoredState::deserialize(&fields)?.convert();
         fields.insert(STATE_FIELD.to_owned(), serde_json::to_value(state)?);
         fields.insert("has_legacy_name".to_owned(), true.into());
+        fields.insert("may_have_imports".to_owned(), true.into());
     }
     Ok(Value::Object(fields))
 }

@@ -209,6 +209,10 @@ pub trait Disk {
     /// Collects finished requests without blocking.
     fn poll(&mut self, now: Duration);
     fn pop_completion(&mut self) -> Option<(usize, DiskResult)>;
+    /// Whether a durable write may pass through a cache that another request's failed flush can drop.
+    fn has_volatile_cache(&self) -> bool {
+        true
+    }
 
     /// Runs `request` to completion. Only [`crate::MappedEngine::open`] calls this and the methods below.
     fn run_blocking(&mut self, request: Request) -> DiskResult;

@@ -42,6 +42,11 @@ impl FailureStreak {
         self.is_lasting
     }
 
+    /// Whether there are failures, and they are not lasting yet.
+    pub fn is_recent(&self) -> bool {
+        self.count > 0 && !self.is_lasting
+    }
+
     /// Returns [`Self::is_lasting`].
     pub fn record_failure(&mut self, now: Duration) -> bool {
         if self.count == 0 {

@@ -3,7 +3,7 @@
 //! No entry is opened through a symbolic link: the node's user can create one, and root formats.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::{self, File, TryLockError},
     io::{self, Read, Seek, SeekFrom, Write},
     os::{fd::AsFd, unix::fs::FileExt},
     path::{Path, PathBuf},
@@ -15,8 +15,8 @@ use std::{
 use qvol_core::BLOCK_SIZE;
 use rustix::{
     fs::{
-        AtFlags, Dir, FallocateFlags, IFlags, Mode, OFlags, Stat, fallocate, fstatfs,
-        ioctl_getflags, mkdirat, openat, renameat, statat, unlinkat,
+        AtFlags, Dir, FallocateFlags, IFlags, Mode, OFlags, Stat, fallocate, fstat, fstatfs,
+        ioctl_getflags, major, minor, mkdirat, openat, renameat, statat, unlinkat,
     },
     io::{Errno, retry_on_intr},
     process::{Resource, getrlimit},
@@ -80,6 +80,20 @@ impl Directory {
 
     pub fn build_error(&self, action: &'static str, cause: io::Error) -> OpenError {
         OpenError::Directory { path: self.path.clone(), action, cause }
+    }
+
+    /// Whether Linux sends the device no flush, as with most drives that have power-loss protection.
+    /// FUA is not enough: Linux uses it only for writes that change no metadata.
+    pub fn is_write_through(&self) -> io::Result<bool> {
+        if fstatfs(&self.handle)?.f_type == libc::TMPFS_MAGIC {
+            return Ok(true);
+        }
+        let device = fstat(&self.handle)?.st_dev;
+        let path = format!("/sys/dev/block/{}:{}", major(device), minor(device));
+        // A partition uses its parent's queue.
+        let mode = fs::read_to_string(format!("{path}/queue/write_cache"))
+            .or_else(|_| fs::read_to_string(format!("{path}/../queue/write_cache")))?;
+        Ok(mode.trim() == "write through")
     }
 
     fn is_in_subdirectory(&self, file: FileId) -> bool {

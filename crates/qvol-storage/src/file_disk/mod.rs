@@ -139,6 +139,10 @@ impl Disk for FileDisk {
         self.completions.pop_front()
     }
 
+    fn has_volatile_cache(&self) -> bool {
+        !self.files.directory.is_write_through().unwrap_or(false)
+    }
+
     fn run_blocking(&mut self, request: Request) -> DiskResult {
         self.files.execute_at_start(request)
     }

@@ -8,7 +8,7 @@ use super::{
     sync_barrier::SyncBarrier,
     window::{DeviceState, MAX_LATENCY, Window},
 };
-use crate::{Disk, DiskResult, Request, Response};
+use crate::{Disk, DiskResult, Request};
 
 /// A guest counts as active for this long after a request, so that its next one finds a short queue.
 const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -131,12 +131,12 @@ pub struct IoScheduler<D> {
 impl<D: Disk> IoScheduler<D> {
     pub fn new(disk: D) -> Self {
         Self {
+            sync_barrier: SyncBarrier::new(disk.has_volatile_cache()),
             disk,
             now: Duration::ZERO,
             requests: Vec::new(),
             queue: Scheduler::default(),
             window: Window::default(),
-            sync_barrier: SyncBarrier::default(),
             in_flight_cost: 0,
             urgent_requests: BTreeSet::new(),
             light_request_count: 0,
@@ -244,11 +244,11 @@ impl<D: Disk> IoScheduler<D> {
     /// As [`Disk::pop_completion`], in the order that [`SyncBarrier`] requires.
     pub fn pop_completion(&mut self) -> Option<(usize, DiskResult)> {
         loop {
-            if let Some(tag) = self.sync_barrier.pop_sync() {
-                return Some((tag, Ok(Response::Done)));
+            if let Some(completion) = self.sync_barrier.pop_completion() {
+                return Some(completion);
             }
             let (tag, result) = self.pop_disk_completion()?;
-            if !self.sync_barrier.record_completion(tag, result.is_ok()) {
+            if !self.sync_barrier.record_completion(tag, &result) {
                 return Some((tag, result));
             }
         }

@@ -508,6 +508,11 @@ impl Disk for SimulatedDisk {
         self.completions.pop_front()
     }
 
+    /// A durable write and its flush are one step.
+    fn has_volatile_cache(&self) -> bool {
+        false
+    }
+
     fn run_blocking(&mut self, request: Request) -> DiskResult {
         self.execute(request, self.completed_count)
     }

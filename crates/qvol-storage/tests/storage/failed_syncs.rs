@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::Storage;
+use qvol_core::{Priority, Storage};
 use qvol_storage::{Disk, DiskError, DiskResult, EngineOptions, FileId, Request, SimulatedDisk};
 
 use crate::{
@@ -37,9 +37,29 @@ struct DroppingDisk {
     has_unsynced_bitmaps: bool,
     sync_tags: Vec<usize>,
     failures: VecDeque<(usize, DiskResult)>,
+    /// The next WAL write succeeds without an effect, and the one after it fails.
+    drops_next_frame: bool,
+    dropped_frame_tag: Option<usize>,
 }
 
 impl DroppingDisk {
+    fn new(seed: u64, synced_file: FileId) -> Self {
+        Self {
+            disk: SimulatedDisk::new(seed, <_>::default()),
+            is_failing: |_| false,
+            synced_file,
+            report_delay: None,
+            held: None,
+            failing_tag: None,
+            has_dropped_writes: false,
+            has_unsynced_bitmaps: false,
+            sync_tags: Vec::new(),
+            failures: VecDeque::new(),
+            drops_next_frame: false,
+            dropped_frame_tag: None,
+        }
+    }
+
     fn drop_writes(&mut self, tag: usize) {
         self.disk.fail_next_syncs(1);
         self.disk.run_blocking(Request::Sync { file: self.synced_file }).unwrap_err();
@@ -56,6 +76,15 @@ impl DroppingDisk {
 
 impl Disk for DroppingDisk {
     fn start(&mut self, tag: usize, request: Request) {
+        if is_wal_write(&request) {
+            if std::mem::take(&mut self.drops_next_frame) {
+                self.dropped_frame_tag = Some(tag);
+                return;
+            } else if let Some(dropped_tag) = self.dropped_frame_tag.take() {
+                self.drop_writes(tag);
+                return self.disk.start(dropped_tag, Request::Sync { file: FileId::Wal });
+            }
+        }
         if self.held.is_none()
             && !self.has_dropped_writes
             && self.sync_tags.is_empty()
@@ -133,18 +162,8 @@ fn check_dropped_writes(
     is_reported_late: bool,
 ) {
     for seed in 0..SEED_COUNT {
-        let disk = DroppingDisk {
-            disk: SimulatedDisk::new(seed, <_>::default()),
-            is_failing: |_| false,
-            synced_file,
-            report_delay: is_reported_late.then_some(REPORT_DELAY),
-            held: None,
-            failing_tag: None,
-            has_dropped_writes: false,
-            has_unsynced_bitmaps: false,
-            sync_tags: Vec::new(),
-            failures: VecDeque::new(),
-        };
+        let report_delay = is_reported_late.then_some(REPORT_DELAY);
+        let disk = DroppingDisk { report_delay, ..DroppingDisk::new(seed, synced_file) };
         let mut harness = Harness::open(disk, EngineOptions::for_simulation());
         harness.create_replica(FIRST).unwrap();
         harness.create_replica(SECOND).unwrap();
@@ -196,6 +215,33 @@ fn is_growth(request: &Request) -> bool {
 
 fn is_wal_write(request: &Request) -> bool {
     matches!(request, Request::Write { file: FileId::Wal, .. })
+}
+
+/// The second frame's flush fails and drops the first frame, whose own flush then succeeds.
+#[test]
+fn wal_frame_that_another_flush_drops_is_not_acknowledged() {
+    for report_delay in [None, Some(REPORT_DELAY)] {
+        let disk = DroppingDisk { report_delay, ..DroppingDisk::new(0, FileId::Wal) };
+        let mut harness = Harness::open(disk, EngineOptions::for_simulation());
+        harness.create_replica(FIRST).unwrap();
+        harness.create_replica(SECOND).unwrap();
+        harness.write(SECOND, 0..4, 1);
+        harness.checkpoint();
+        harness.get_disk_mut().drops_next_frame = true;
+        harness.append_entry(FIRST, build_entry(1, build_write(0..1, 1))).unwrap();
+        harness.commit_entries(FIRST, 1);
+        let position = harness.request_sync();
+        harness.submit();
+        // A light guest's frame does not wait for the first one.
+        harness.set_priority(Priority::Light);
+        harness.append_entry(FIRST, build_entry(2, build_write(1..2, 1))).unwrap();
+        harness.request_sync();
+        harness.run_until(|harness| harness.get_durable_position() >= position);
+        assert!(harness.get_disk().has_dropped_writes);
+        let (options, mut disk) = (harness.options, harness.engine.into_disk().disk);
+        disk.lose_power();
+        Harness::open(disk, options).assert_data(FIRST, 0..1, 1);
+    }
 }
 
 #[test]

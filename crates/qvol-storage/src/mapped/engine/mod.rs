@@ -415,7 +415,10 @@ impl<D: Disk> MappedEngine<D> {
     fn advance_space(&mut self) {
         let Store { space, allocator, requests, .. } = &mut self.store;
         space.is_importing = self.reclaimer.has_files();
-        space.advance(self.now, allocator, requests);
+        // A growth that keeps failing would also fail each repetition of a WAL write.
+        if !self.wal_failures.is_recent() {
+            space.advance(self.now, allocator, requests);
+        }
         if !self.checkpointer.is_storing_groups() {
             space.evict_groups(allocator);
         }

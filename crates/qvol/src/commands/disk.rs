@@ -53,10 +53,7 @@ impl DiskArgs {
             DiskCommand::Add { host, path } => {
                 let slot = client.add_disk(&host, &AddDiskRequest { path: path.clone() })?;
                 output.print_report(&wait_until_open(&client, &host, slot)?, |_| {
-                    format!(
-                        "{path} is disk {slot} of {host}. To have it pinned, also list it in that \
-                         host's `data_directories`, and run `qvol pin` there."
-                    )
+                    format!("{path} is disk {slot} of {host}.")
                 })
             }
             DiskCommand::Drain { host, slot, cancel, no_wait } => {

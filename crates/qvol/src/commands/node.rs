@@ -40,6 +40,9 @@ pub struct NodeArgs {
     /// Create and format an empty data directory; unsafe where a disk could fail to mount
     #[arg(long)]
     format_if_empty: bool,
+    /// Use a disk only once `qvol pin` has pinned it, as qvol.service does
+    #[arg(long, env = "QVOL_REQUIRE_PIN")]
+    require_pin: bool,
     #[command(flatten)]
     restart: RestartArgs,
 }
@@ -67,7 +70,8 @@ impl NodeArgs {
         })?;
         let nbd_listeners = NbdListeners::open(&host.nbd_socket)?;
         let nbd_address = host.nbd_listen.filter(|_| nbd_listeners.tcp.is_none());
-        let disks = DiskSet::load(host, &identity, self.format_if_empty);
+        let mut disks = DiskSet::load(host, &identity, self.format_if_empty);
+        disks.requires_pin = self.require_pin;
         let role = qvol_core::Role::Host(describe_host(&identity, host, &disks));
         let cache_directory = prepare_cache_directory(host, &identity);
         let machine = load_machine_id(cache_directory.as_deref(), &host.nbd_socket);

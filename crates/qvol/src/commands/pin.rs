@@ -1,19 +1,35 @@
 //! `qvol pin` and `qvol unpin`: whether the node's files can be deleted or moved.
 
 use std::{
+    collections::BTreeMap,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::mpsc::{self, Receiver, RecvTimeoutError},
     thread,
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
-use qvol_storage::{pin_files, unpin_files};
-use qvol_transport::credentials::{Credentials, Role};
+use qvol_storage::{MAPPED_DIRECTORY, pin_files, unpin_files};
+use qvol_transport::credentials::{Credentials, Identity, Role};
 
 use super::print_text;
-use crate::config::Config;
+use crate::{config::Config, runtime::disks::DiskSet};
+
+/// A new or upgraded disk waits for up to this long before it serves.
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct PinArgs {
+    /// Keep running, and pin each disk as soon as the node has created its files
+    #[arg(long)]
+    watch: bool,
+    #[command(flatten)]
+    host: HostArgs,
+}
+
+#[derive(clap::Args)]
+struct HostArgs {
     /// The directory of the host certificate, which names the node [default: credentials/host]
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
@@ -25,30 +41,77 @@ pub struct UnpinArgs {
     #[arg(value_name = "DIR")]
     directory: Option<PathBuf>,
     #[command(flatten)]
-    host: PinArgs,
+    host: HostArgs,
 }
 
 impl PinArgs {
-    /// Trusts only the config, since the node's user can write the table of the added disks.
     pub fn pin_disks(self, config: &Config) -> anyhow::Result<()> {
-        run_on_each(&self.list_data_directories(config)?, |directory| {
-            let path = directory.display();
-            let is_pinned = pin_files(directory).with_context(|| {
-                format!(
-                    "cannot pin {path}, which takes root, and a file system such as XFS or ext4"
-                )
-            })?;
-            ensure!(is_pinned, "no node has opened {path} yet; check that its disk is mounted");
-            print_text(format!("{path} is pinned until `qvol unpin`."))
-        })
+        let identity = self.host.load_identity(config)?;
+        if !self.watch {
+            return run_on_each(&list_data_directories(config, &identity), pin_disk);
+        }
+        // Each directory has a thread, since it can hang. Dropping its sender ends the thread.
+        let mut senders = BTreeMap::new();
+        loop {
+            let directories = list_data_directories(config, &identity);
+            senders.retain(|directory, _| directories.contains(directory));
+            for directory in directories {
+                senders.entry(directory.clone()).or_insert_with(|| {
+                    let (sender, receiver) = mpsc::channel();
+                    thread::spawn(move || retry_pinning(&directory, &receiver));
+                    sender
+                });
+            }
+            thread::sleep(WATCH_INTERVAL);
+        }
     }
+}
 
-    fn list_data_directories(&self, config: &Config) -> anyhow::Result<Vec<PathBuf>> {
+impl HostArgs {
+    fn load_identity(&self, config: &Config) -> anyhow::Result<Identity> {
         let credentials = match &self.credentials {
             Some(directory) => Credentials::load(directory)?,
             None => config.load_credentials(Role::Host)?,
         };
-        Ok(config.get_node(&credentials.get_identity().name).list_data_directories())
+        Ok(credentials.get_identity())
+    }
+}
+
+/// The node's user can write the table of the added disks. That only lets it have a directory pinned
+/// that holds all the files of a disk, see [`pin_files`].
+fn list_data_directories(config: &Config, identity: &Identity) -> Vec<PathBuf> {
+    DiskSet::load(config.get_node(&identity.name), identity, false).list_paths().into()
+}
+
+fn pin_disk(directory: &Path) -> anyhow::Result<()> {
+    let path = directory.display();
+    let is_pinned = pin_files(directory).with_context(|| {
+        format!("cannot pin {path}, which takes root, and a file system such as XFS or ext4")
+    })?;
+    ensure!(is_pinned, "no node has opened {path} yet; check that its disk is mounted");
+    print_text(format!("{path} is pinned until `qvol unpin`."))
+}
+
+/// Runs until `directory` is pinned, or `cancellation` is disconnected. Prints each new error.
+fn retry_pinning(directory: &Path, cancellation: &Receiver<()>) {
+    let mut last_message = String::new();
+    loop {
+        // `qvol format` has yet to change the owner, which a pinned directory refuses.
+        let is_roots = directory.join(MAPPED_DIRECTORY).metadata().is_ok_and(|it| it.uid() == 0);
+        let message = match is_roots {
+            true => format!("{} belongs to root; run `qvol format`", directory.display()),
+            false => match pin_disk(directory) {
+                Ok(()) => return,
+                Err(error) => format!("{error:#}"),
+            },
+        };
+        if message != last_message {
+            eprintln!("{message}");
+            last_message = message;
+        }
+        if cancellation.recv_timeout(WATCH_INTERVAL) != Err(RecvTimeoutError::Timeout) {
+            return;
+        }
     }
 }
 
@@ -56,7 +119,7 @@ impl UnpinArgs {
     pub fn unpin_disks(self, config: &Config) -> anyhow::Result<()> {
         let directories = match self.directory {
             Some(directory) => vec![directory],
-            None => self.host.list_data_directories(config)?,
+            None => list_data_directories(config, &self.host.load_identity(config)?),
         };
         run_on_each(&directories, |directory| {
             unpin_files(directory)?;

@@ -4,6 +4,8 @@ use std::{
     os::fd::{AsRawFd, RawFd},
     path::Path,
     sync::Arc,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail, ensure};
@@ -21,6 +23,8 @@ use crate::{config::NodeConfig, files};
 
 /// Names the cluster whose replicas the directory holds.
 pub const CLUSTER_FILE: &str = "cluster-id";
+/// `qvol pin --watch` normally takes under a second. After this time the disk is opened again.
+const PIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct DataDirectory {
@@ -29,6 +33,7 @@ pub struct DataDirectory {
     pub identity: Identity,
     pub slot: Slot,
     pub may_format: bool,
+    pub requires_pin: bool,
     /// Gets the error of each attempt that will be repeated.
     pub on_failure: Arc<dyn Fn(String) + Send + Sync>,
 }
@@ -64,6 +69,15 @@ impl DiskOpener for DataDirectory {
                 false => DiskOpenError::Refused(error.into()),
             }
         })?;
+        if self.requires_pin && !wait_until_pinned(engine.get_disk()) {
+            let message = format!(
+                "{} is not pinned, so an `mv` could lose its writes; see `journalctl -u qvol-pin`, \
+                 or run `qvol pin` as root",
+                self.config.data_directory.display()
+            );
+            (self.on_failure)(message.clone());
+            return Err(DiskOpenError::Unavailable(message.into()));
+        }
         let descriptor = engine.get_disk().as_raw_fd();
         Ok((engine, Some(descriptor)))
     }
@@ -76,6 +90,15 @@ impl DiskOpener for DataDirectory {
             None => FileState::Unpinned,
         })
     }
+}
+
+/// Returns false after [`PIN_TIMEOUT`].
+fn wait_until_pinned(disk: &FileDisk) -> bool {
+    let (monitor, deadline) = (disk.create_monitor(), Instant::now() + PIN_TIMEOUT);
+    while !monitor.is_pinned() && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(10));
+    }
+    monitor.is_pinned()
 }
 
 /// Whether `error` is the disk's fault, and not that of the config or of the directory's content.

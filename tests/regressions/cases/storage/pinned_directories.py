@@ -100,6 +100,32 @@ def packaged_unit_pins_disk():
 
 
 @register_case()
+def packaged_node_uses_only_pinned_disks():
+    """A disk waits for the unit, which also pins a disk that the config does not list."""
+    cluster = RoutedCluster()
+    host = SystemdHost(cluster)
+    host.join_cluster()
+    host.run_shell("install -d -o qvol -m 700 /var/lib/added")
+    cluster.run_cli("disk add spare /var/lib/added")
+    text = host.run_shell("rm -r /var/lib/added/mapped", check=False)
+    check_promise("not permitted" in text, f"rm says {text!r}")
+
+    def is_available():
+        return (cluster.get_host("spare").get("disk") or {}).get("is_available")
+
+    host.run_shell(
+        "systemctl stop qvol.socket qvol qvol-pin && qvol unpin"
+        " && systemctl mask qvol-pin && systemctl start --no-block qvol"
+    )
+    is_reported = wait_until(
+        lambda: "is not pinned" in host.run_shell("journalctl -o cat -u qvol"), 20
+    )
+    check_promise(is_reported and not is_available(), "an unpinned disk is in use")
+    host.run_shell("qvol pin")
+    check_promise(wait_until(is_available, 20), "the pinned disk is not in use")
+
+
+@register_case()
 def root_follows_no_link_of_the_service_user():
     """`qvol format` neither writes a link's target, nor gives it to the user `qvol`."""
     host = SystemdHost(RoutedCluster())

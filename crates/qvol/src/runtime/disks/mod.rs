@@ -50,6 +50,8 @@ pub struct DiskSet {
     config: NodeConfig,
     identity: Identity,
     may_format: bool,
+    /// Whether a disk serves only once it is pinned.
+    pub requires_pin: bool,
     table: DiskTable,
     paths: Vec<PathBuf>,
 }
@@ -59,7 +61,14 @@ impl DiskSet {
     pub fn load(config: &NodeConfig, identity: &Identity, may_format: bool) -> Self {
         let mut table = load_table(config, identity);
         let paths = table.list_start_paths(&config.list_data_directories());
-        Self { config: config.clone(), identity: identity.clone(), may_format, table, paths }
+        Self {
+            config: config.clone(),
+            identity: identity.clone(),
+            may_format,
+            requires_pin: false,
+            table,
+            paths,
+        }
     }
 
     pub fn list_paths(&self) -> &[PathBuf] {
@@ -280,6 +289,7 @@ impl DiskManager {
             identity: identity.clone(),
             slot,
             may_format: *may_format,
+            requires_pin: self.set.requires_pin,
             on_failure: std::sync::Arc::new(move |it| {
                 _ = error_sender.try_send(Event::Unavailable(slot, it))
             }),

@@ -20,6 +20,10 @@ the same certificate. An epoch also has the process's random incarnation. The tr
 has lost power: 16 cases. A rollback with both markers is noticed exactly if a host of both sets exists. Without forwarding, none of the 16 is.
 It does not interleave crashes with the forwarding. A member stores forwarded stamps within a second, where a controller's host took 50 ms. `docs/guarantees.md` allows that.
 
+A search of the 30 orders of the stamps' delivery, the rolled-back start, restarts of both survivors and their election found a loss of evidence. A witness reported its stamps once
+for each start of a disk. A forwarded stamp that arrived after that report was never checked, and was dropped as checked once the disk had voted. A witness now reports
+again while it holds a stamp of an earlier start that the disk's heartbeat does not list.
+
 ## With another certificate, it asks for a takeover
 
 A late request says little, because it waits for disks. A report is answered from memory and on another connection, so it serves as the probe.

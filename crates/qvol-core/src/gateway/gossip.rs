@@ -174,7 +174,7 @@ impl Gateway {
             // start, when a majority may need them.
             let has_later_boot =
                 disk.stamps.iter().any(|it| self.witnesses.has_later_boot(from, it));
-            if !disk.is_checked || has_later_boot {
+            if !disk.is_checked || has_later_boot || self.witnesses.has_unlisted_stamp(from, disk) {
                 let report = WitnessReport {
                     incarnation: Some(disk.incarnation),
                     stamps: self.witnesses.get(from).to_vec(),

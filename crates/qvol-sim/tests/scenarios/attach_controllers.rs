@@ -181,6 +181,109 @@ fn any_host_that_ran_during_a_write_shows_its_rollback_without_the_frontend() {
     }
 }
 
+/// What may follow a write that only A and C hold, and whose stamp only the frontend has seen.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    /// The forwarded stamps, which the network has delayed, reach B.
+    DeliverStamps,
+    /// C starts from before the write, with its markers.
+    StartRolledBack,
+    RestartB,
+    RestartC,
+    /// B and C may elect a controller.
+    AllowElection,
+}
+
+/// Returns each order of `steps`.
+fn list_orders(steps: &[Step]) -> Vec<Vec<Step>> {
+    let list_tails = |first: Step| {
+        let rest = Vec::from_iter(steps.iter().copied().filter(|step| *step != first));
+        list_orders(&rest).into_iter().map(move |tail| [vec![first], tail].concat())
+    };
+    if steps.is_empty() {
+        vec![vec![]]
+    } else {
+        steps.iter().copied().flat_map(list_tails).collect()
+    }
+}
+
+/// Returns whether C has noticed its rollback after `steps`, and whether B and C have elected a controller.
+fn run_rollback_steps(steps: &[Step]) -> (bool, bool) {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    let client = attach_with_controller(&mut cluster, F);
+    let mut snapshot = cluster.take_snapshot(C);
+    cluster.run_for(from_millis(100));
+    let is_heartbeat = |it: &Message| matches!(it, Message::Heartbeat(_));
+    let heartbeats = cluster.intercept(Action::Drop, &[C], &[A, B], is_heartbeat);
+    cluster.intercept(Action::Drop, &[F], &[B], match_request!(Append { .. }));
+    cluster.block_resync(&[B]);
+    let stamps =
+        cluster.intercept(Action::Hold, &[F], &[B], |it| matches!(it, Message::ForwardedStamps(_)));
+    let election = cluster.intercept(Action::Drop, ANY, ANY, match_request!(PreVote { .. }));
+    cluster.write(client, X);
+    cluster.run_for(from_millis(100));
+    let epoch_count = cluster.count_epochs(VOLUME);
+    [A, C, D, E].into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.set_paused(F, true);
+    cluster.run_for(from_millis(100));
+    cluster.remove_rules(&[heartbeats]);
+    let mut is_noticed = false;
+    for step in steps {
+        match step {
+            Step::DeliverStamps => cluster.remove_rules(&[stamps]),
+            Step::StartRolledBack => {
+                cluster.restore_snapshot(snapshot.take().unwrap());
+                cluster.start_node(C);
+            }
+            Step::RestartB => cluster.restart(B),
+            Step::RestartC => cluster.restart(C),
+            Step::AllowElection => cluster.remove_rules(&[election]),
+        }
+        cluster.run_for(from_millis(4500));
+        if snapshot.is_none() {
+            let status = cluster.get_host_status(C);
+            is_noticed |= !status.incidents.is_empty()
+                || status.replicas.iter().any(|it| it.condition != ReplicaCondition::Intact);
+        }
+    }
+    (is_noticed, cluster.count_epochs(VOLUME) > epoch_count)
+}
+
+#[test]
+fn a_forwarded_stamp_shows_a_rollback_in_every_order_of_delivery_starts_and_election() {
+    use Step::*;
+    for steps in list_orders(&[DeliverStamps, StartRolledBack, RestartB, RestartC, AllowElection]) {
+        let find_index = |step| steps.iter().position(|it| *it == step);
+        // A restart of B breaks the connection that carries the stamps.
+        if find_index(RestartC) < find_index(StartRolledBack)
+            || find_index(RestartB) < find_index(DeliverStamps)
+        {
+            continue;
+        }
+        let is_too_late =
+            find_index(DeliverStamps) > find_index(StartRolledBack).max(find_index(AllowElection));
+        assert_eq!(run_rollback_steps(&steps), (true, is_too_late), "{steps:?}");
+    }
+    assert_eq!(run_rollback_steps(&[StartRolledBack, AllowElection, RestartC]), (false, true));
+}
+
+#[test]
+fn a_planned_restart_of_the_frontend_keeps_its_writer_and_returns_the_controller() {
+    run_scenario(|cluster| {
+        let client = attach_with_controller(cluster, F);
+        let expected = cluster.get_config(VOLUME).writer.clone();
+        cluster.set_workload(client, Some(qvol_sim::Workload::default()));
+        for delay in [300, 1, 5, 20, 300] {
+            cluster.run_for(from_millis(delay));
+            assert!(cluster.restart_in_place(F));
+        }
+        cluster.wait_for_controller(F);
+        cluster.stop_workload(client);
+        cluster.check_no_request_failed();
+        assert_eq!(cluster.get_config(VOLUME).writer, expected);
+    });
+}
+
 #[test]
 fn a_dead_member_is_not_replaced_on_a_host_that_has_started_draining() {
     let mut options = build_options();

@@ -57,6 +57,18 @@ fn overloaded_controller_that_loses_power_is_replaced() {
 }
 
 #[test]
+fn overloaded_controller_with_idle_leases_that_loses_power_is_replaced() {
+    let (mut cluster, client) = start_overloaded_cluster(A);
+    cluster.stop_workload(client);
+    let value = cluster.write(client, X);
+    cluster.cut_power(A);
+    let start_time = cluster.get_time();
+    assert_eq!(cluster.read_via(D, X), value);
+    let stall = cluster.get_time() - start_time;
+    assert!(stall < from_millis(4000), "{stall:?}");
+}
+
+#[test]
 fn overloaded_host_renews_the_leases_of_a_remote_client_in_every_round() {
     let (mut cluster, _) = start_overloaded_cluster(FRONTEND);
     let [lease_count, heartbeat_count] = count_periodic_messages(&mut cluster);

@@ -65,3 +65,38 @@ fn commands_reach_the_controller_and_the_members_succeed_it() {
     scenario.run(&["volume", "delete", VOLUME, "--force"]);
     assert_eq!(scenario.run_json(&["volume", "list"]), serde_json::json!([]));
 }
+
+#[test]
+fn reloads_of_the_frontend_and_of_the_members_disconnect_no_client() {
+    let scenario = Scenario::start(ScenarioOptions::default());
+    let attach = scenario.start_host_attach("attach", "node1");
+    let writers = scenario.start_writers(&scenario.list_attach_uris(&attach));
+    let readers = scenario.start_readers(&scenario.list_node_uris("node1"));
+    for node in REPLICA_NODES {
+        wait_for_attached_controllers(&scenario);
+        scenario.run(&["reload", "--force", &attach.process.get_pid().to_string()]);
+        scenario.control_nodes("restart", &[node]);
+        for load in [&writers, &readers] {
+            assert_eq!(assert_serving(load).disconnection_count, 0);
+        }
+    }
+    [readers, writers].into_iter().for_each(stop_load);
+    scenario.verify_history("node4");
+}
+
+#[test]
+fn the_members_succeed_a_frontend_whose_host_is_removed() {
+    let options = ScenarioOptions { should_kill_store: false, ..ScenarioOptions::default() };
+    let scenario = Scenario::start(options);
+    let attach = scenario.start_host_attach("attach", "node5");
+    let writers = scenario.start_writers(&scenario.list_attach_uris(&attach));
+    wait_for_attached_controllers(&scenario);
+    scenario.control_nodes("stop", &["node5"]);
+    scenario.run(&["host", "drain", "node5"]);
+    scenario.run(&["host", "remove", "node5"]);
+    scenario.wait_for_volumes("a member runs the controller", |volume| {
+        REPLICA_NODES.iter().any(|node| volume["controller"] == *node)
+    });
+    assert_blocked(&writers);
+    stop_load(scenario.start_readers(&scenario.list_node_uris("node4")));
+}

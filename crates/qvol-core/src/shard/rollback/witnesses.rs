@@ -82,6 +82,17 @@ impl Witnesses {
         self.get(node).iter().any(|it| is_superseded_by(stamp, &it.stamp))
     }
 
+    /// Whether a stamp of an earlier boot is not among those of `disk`. It may have arrived after the
+    /// disk's check, as a forwarded one can.
+    pub fn has_unlisted_stamp(&self, node: NodeId, disk: &DiskHeartbeat) -> bool {
+        let is_unlisted = |old: &WitnessedStamp| {
+            let listed = disk.stamps.iter().find(|it| it.cohort == old.stamp.cohort);
+            listed.is_some_and(|it| !old.is_same_boot(it) || it.position < old.stamp.position)
+                && !disk.lost_cohorts.contains(&old.stamp.cohort)
+        };
+        self.get(node).iter().any(|it| it.stamp.incarnation != disk.incarnation && is_unlisted(it))
+    }
+
     /// Keeps the highest position of each boot. Every acknowledgement calls this.
     pub fn record_stamp(&mut self, node: NodeId, new: WitnessedStamp) {
         let stamps = self.stamps.entry(node).or_default();

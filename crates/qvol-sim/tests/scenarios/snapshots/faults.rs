@@ -211,3 +211,25 @@ fn a_recovery_keeps_the_snapshots_and_marks_those_that_its_source_lacks() {
         cluster.check_history();
     }
 }
+
+#[test]
+fn a_controller_in_a_frontend_takes_snapshots_that_are_read_across_its_restart() {
+    run_scenario(|cluster| {
+        cluster.set_preferred_controller(F, F);
+        let writer = cluster.attach_writer(F);
+        cluster.wait_for_controller(F);
+        let expected = cluster.write(writer, X);
+        let call = cluster.build_command(VOLUME, build_create("first"));
+        let token = cluster.start_call(D, call);
+        let outcome = cluster.wait_for_call(token);
+        assert!(matches!(outcome, Ok(qvol_core::Reply::Outcome(CommandOutcome::Done))));
+        let snapshot = get_last_snapshot(cluster);
+        let readers = [D, F].map(|node| cluster.add_snapshot_client(node, VOLUME, &snapshot));
+        for _ in 0..2 {
+            cluster.write(writer, X);
+            readers.iter().for_each(|reader| assert_eq!(cluster.read(*reader, X), expected));
+            assert!(cluster.restart_in_place(F));
+            cluster.wait_for_controller(F);
+        }
+    });
+}

@@ -22,11 +22,13 @@ Its cost: a cancelled restart must reopen the disks, and a volume that needs thi
 
 A guest under a rate limit can have a backlog of hundreds of milliseconds. If all connections paused at once, the others would wait for it, or the
 host could never restart. So a connection with a request older than 25 ms pauses alone, and the rest pause once it is idle, for at most 40 ms at a time.
+It must also be half as old as the oldest request, or one late request would keep a connection paused for another's whole backlog.
+A fixed limit of 2 s refused every restart beside 60 queued writes at 10 IOPS, so that time now starts again while the backlog shrinks, for up to 30 s.
 
 ## Threads in disk I/O
 
 `execve` waits for every other thread, with the sockets open and `socket-closer` gone. So the restart also waits until no thread is in state `D`, and
-otherwise exits as on SIGTERM. A disk that starts to hang after that check still blocks the `execve`.
+otherwise exits as on SIGTERM. It checks again after the drain. A disk that starts to hang after that still blocks the `execve`.
 
 ## Growing a running guest's disk
 

@@ -19,7 +19,10 @@ use crate::{
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A disk that takes longer to close counts as hung.
 const DISK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Starts again whenever the oldest request ends.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Covers a connection's full queue at the lowest rate limit.
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(30);
 /// A connection with an older request, as under a rate limit, is drained before the others pause.
 const SLOW_REQUEST_AGE: Duration = Duration::from_millis(25);
 /// The longest time for which all connections wait for the requests of one.
@@ -46,7 +49,7 @@ pub struct SuspendedHost {
 pub enum RestartError {
     #[error("no other host took the controllers within {HANDOVER_TIMEOUT:?}; see `qvol status`")]
     Handover,
-    #[error("a client's request did not end within {DRAIN_TIMEOUT:?}; see `qvol status`")]
+    #[error("a client's request did not end in time; see `qvol status`, and the volumes' limits")]
     Drain,
     #[error("a disk did not close within {DISK_TIMEOUT:?}")]
     HungDisk,
@@ -100,6 +103,10 @@ pub(crate) struct Restart {
     requested_at: Duration,
     /// Since when all connections are paused.
     paused_at: Option<Duration>,
+    /// From [`Clients::find_oldest_requests`], at the last check.
+    oldest_requests: Option<(Duration, usize)>,
+    /// When `oldest_requests` last changed.
+    progress_at: Duration,
 }
 
 pub(crate) enum Progress {
@@ -111,11 +118,19 @@ pub(crate) enum Progress {
 impl Restart {
     pub fn start(gateway: &mut Gateway) -> Self {
         let token = gateway.start_restart();
-        Self { token, request: None, requested_at: Duration::ZERO, paused_at: None }
+        let (requested_at, progress_at) = Default::default();
+        Self {
+            token,
+            request: None,
+            requested_at,
+            paused_at: None,
+            oldest_requests: None,
+            progress_at,
+        }
     }
 
     pub fn start_step(&mut self, request: StepRequest, now: Duration) {
-        (self.request, self.requested_at) = (Some(request), now);
+        (self.request, self.requested_at, self.progress_at) = (Some(request), now, now);
     }
 
     pub fn cancel(mut self, error: RestartError, gateway: &mut Gateway, clients: &mut Clients) {
@@ -151,7 +166,9 @@ impl Restart {
                 let saved = SavedHost { hosts, frontend, clients };
                 return Progress::Suspended(Box::new(SuspendedHost { saved, sockets }));
             }
-            Some(Step::Drain) if elapsed > DRAIN_TIMEOUT => {
+            Some(Step::Drain)
+                if now > self.progress_at + DRAIN_TIMEOUT || elapsed > MAX_DRAIN_TIME =>
+            {
                 return Progress::Failed(RestartError::Drain);
             }
             Some(Step::Drain) => self.pause_connections(gateway, clients, now),
@@ -159,13 +176,23 @@ impl Restart {
         Progress::CheckAt(now + CHECK_INTERVAL)
     }
 
-    /// Pauses the slow connections, and all others only once those and the closed ones are idle.
+    /// Pauses the slowest connections first, and all others only once those and the closed ones are idle.
     fn pause_connections(&mut self, gateway: &Gateway, clients: &mut Clients, now: Duration) {
+        let oldest = clients.find_oldest_requests();
+        // The requests of closed connections have no start time here, and may be the ones that are stuck.
+        if std::mem::replace(&mut self.oldest_requests, oldest) != oldest
+            && !gateway.has_orphaned_writes()
+        {
+            self.progress_at = now;
+        }
+        // A paused connection waits for all others, so one late request must not tie it to a long backlog.
+        let slow_age =
+            SLOW_REQUEST_AGE.max(oldest.map_or(Duration::ZERO, |(at, _)| (now - at) / 2));
         if self.paused_at.take_if(|at| now > *at + PAUSE_TIMEOUT).is_some() {
             clients.pause_connections(|_, oldest_start| oldest_start.is_some());
         } else if self.paused_at.is_some()
             || (clients.pause_connections(|is_paused, oldest_start| {
-                is_paused || oldest_start.is_some_and(|at| now > at + SLOW_REQUEST_AGE)
+                is_paused || oldest_start.is_some_and(|at| now > at + slow_age)
             }) && !gateway.has_orphaned_writes())
         {
             self.paused_at.get_or_insert(now);

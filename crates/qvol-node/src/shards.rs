@@ -99,13 +99,13 @@ impl Shards {
     }
 
     /// Returns at once. The new thread calls `on_start` when the shard serves, or with the reason why
-    /// it never will. Until [`Shards::stop_shard`], the gateway assumes that the disk holds replicas.
+    /// it never will, and again after a cancelled restart. Until [`Shards::stop_shard`], the gateway assumes that the disk holds replicas.
     pub fn start_shard(
         &self,
         slot: Slot,
         mut opener: impl DiskOpener,
         marker: Option<MarkerOptions>,
-        on_start: impl FnOnce(Result<(), ShardError>) + Send + 'static,
+        on_start: impl Fn(Result<(), ShardError>) + Clone + Send + 'static,
     ) -> io::Result<()> {
         let mut threads = self.lock_threads();
         if threads.get(&slot).is_some_and(|shard| shard.thread.is_some()) {
@@ -125,14 +125,19 @@ impl Shards {
             monitor: monitor.clone(),
         };
         let thread = thread::Builder::new().name(format!("shard-{slot}")).spawn(move || {
-            let run_shard = || launch.run(event_loop, &mut opener, on_start);
+            let run_shard = || launch.run(event_loop, &mut opener, on_start.clone());
             // A panic is a bug and not a disk's fault, so a restart serves better than a silent shard.
             if catch_unwind(AssertUnwindSafe(run_shard)).is_err() {
                 std::process::exit(101);
             }
             Box::new(move |shards: &Shards| {
-                if let Err(error) = shards.start_shard(slot, opener, marker, log_failed_resume) {
-                    log_failed_resume(Err(error.into()));
+                // The disk may have been removed, or refused and started again, meanwhile.
+                let is_suspended =
+                    shards.lock_threads().get(&slot).is_some_and(|it| it.thread.is_none());
+                if is_suspended
+                    && let Err(error) = shards.start_shard(slot, opener, marker, on_start.clone())
+                {
+                    on_start(Err(error.into()));
                 }
             }) as Resume
         })?;
@@ -245,12 +250,6 @@ impl Shards {
 
     fn lock_threads(&self) -> MutexGuard<'_, BTreeMap<Slot, ShardThread>> {
         self.0.threads.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-fn log_failed_resume(result: Result<(), ShardError>) {
-    if let Err(error) = result {
-        tracing::error!(%error, "cannot reopen a disk after a cancelled restart; restart the node");
     }
 }
 

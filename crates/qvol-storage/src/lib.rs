@@ -29,8 +29,8 @@ mod wal;
 pub use buffer::Buffer;
 pub use disk::*;
 pub use file_disk::{
-    Backend, FileDisk, FileDiskOptions, FileMonitor, MAPPED_DIRECTORY, open_trusted_path,
-    pin_files, unpin_files,
+    Backend, FileDisk, FileDiskOptions, FileMonitor, MAPPED_DIRECTORY, check_format_version,
+    open_trusted_path, pin_files, unpin_files,
 };
 #[cfg(feature = "simulation")]
 pub use mapped::BlockLocations;

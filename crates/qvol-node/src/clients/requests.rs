@@ -145,8 +145,8 @@ impl Requests {
         self.pending.is_empty()
     }
 
-    pub fn find_oldest_start(&self) -> Option<Duration> {
-        self.pending.iter().map(|(_, pending)| pending.start_time).min()
+    pub fn list_start_times(&self) -> impl Iterator<Item = Duration> {
+        self.pending.iter().map(|(_, pending)| pending.start_time)
     }
 
     fn has_room(&self) -> bool {

@@ -49,11 +49,22 @@ impl Clients {
         let mut are_idle = true;
         for (_, connection) in &mut self.connections {
             if let Phase::Serving(requests) = &mut connection.phase {
-                requests.is_paused = should_pause(requests.is_paused, requests.find_oldest_start());
+                requests.is_paused =
+                    should_pause(requests.is_paused, requests.list_start_times().min());
                 are_idle &= !requests.is_paused || requests.is_idle();
             }
         }
         are_idle
+    }
+
+    /// Returns the start time of the oldest pending requests, and how many have it.
+    pub fn find_oldest_requests(&self) -> Option<(Duration, usize)> {
+        let list_start_times = || {
+            let serving = self.connections.iter().filter_map(|(_, it)| it.get_requests());
+            serving.flat_map(Requests::list_start_times)
+        };
+        let oldest_start = list_start_times().min()?;
+        Some((oldest_start, list_start_times().filter(|at| *at == oldest_start).count()))
     }
 
     /// Closes the TLS connections, whose keys cannot be passed on, and returns the others with their

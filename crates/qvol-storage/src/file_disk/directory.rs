@@ -51,6 +51,21 @@ impl Drop for Directory {
     }
 }
 
+fn read_format(directory: &File) -> Option<u32> {
+    let file = open_entry(directory, FORMAT_FILE, OFlags::RDONLY).ok()?;
+    let text = io::read_to_string(file).ok()?;
+    text.strip_prefix(FORMAT_PREFIX)?.trim().parse().ok()
+}
+
+/// Fails if a later release has written the data directory `path`, which another process may hold.
+pub fn check_format_version(path: &Path) -> Result<(), OpenError> {
+    let handle = open_trusted_path(path).and_then(|it| open_directory(it, "."));
+    match handle.ok().as_ref().and_then(read_format).filter(|it| *it > DIRECTORY_VERSION) {
+        Some(version) => Err(OpenError::UnsupportedFormat { path: path.into(), version }),
+        None => Ok(()),
+    }
+}
+
 impl Directory {
     pub fn lock(path: &Path) -> Result<Self, OpenError> {
         let handle =
@@ -220,9 +235,7 @@ impl Directory {
     }
 
     pub fn read_format(&self) -> Option<u32> {
-        let file = open_entry(&self.handle, FORMAT_FILE, OFlags::RDONLY).ok()?;
-        let text = io::read_to_string(file).ok()?;
-        text.strip_prefix(FORMAT_PREFIX)?.trim().parse().ok()
+        read_format(&self.handle)
     }
 
     /// Returns whether the directory is formatted, or an error if it must not be used.

@@ -20,6 +20,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 
 use self::{directory::Directory, files::Files, ring::Ring, workers::Workers};
 pub use self::{
+    directory::check_format_version,
     pin::{MAPPED_DIRECTORY, pin_files, unpin_files},
     trusted_path::open_trusted_path,
 };

@@ -57,8 +57,12 @@ impl NodeArgs {
         let identity = credentials.get_identity();
         identity.get_node_id(None).map_err(anyhow::Error::msg)?;
         let host = config.get_node(&identity.name);
-        let admin_address = Some(host.get_admin_address(&identity.name));
-        let mut restarter = Restarter::new(&self.restart, config, &credentials, admin_address)?;
+        if self.restart.is_check() {
+            config.store.to_catalog_config().open(identity.cluster).context("invalid [store]")?;
+            let disks = DiskSet::load(host, &identity, self.format_if_empty);
+            disk::check_directories(disks.list_paths(), identity.cluster, self.format_if_empty)?;
+        }
+        let mut restarter = Restarter::new(&self.restart, config, &credentials, Some(host))?;
         let (log_monitor, log_guard) = logging::start_logging(host);
         let socket_closer = SocketCloser::spawn()
             .inspect_err(|error| tracing::warn!(%error, "cannot start the socket-closer process"));

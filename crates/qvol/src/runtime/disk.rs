@@ -2,7 +2,7 @@
 
 use std::{
     os::fd::{AsRawFd, RawFd},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -133,6 +133,39 @@ pub fn read_cluster_id(data_directory: &Path) -> Result<Option<ClusterId>, OpenE
     })
 }
 
+fn check_cluster_id(
+    directory: &Path,
+    recorded_cluster: Option<ClusterId>,
+    cluster: ClusterId,
+) -> anyhow::Result<()> {
+    let Some(recorded_cluster) = recorded_cluster.filter(|it| *it != cluster) else {
+        return Ok(());
+    };
+    bail!(
+        "{} names the cluster {recorded_cluster}, but the certificate is for {cluster}; check \
+         `data_directory` and the credentials",
+        directory.join(CLUSTER_FILE).display()
+    )
+}
+
+/// Fails if this program cannot continue a node with the data directories `paths`. It takes no lock.
+pub fn check_directories(
+    paths: &[PathBuf],
+    cluster: ClusterId,
+    may_format: bool,
+) -> anyhow::Result<()> {
+    paths.iter().try_for_each(|path| qvol_storage::check_format_version(path))?;
+    // A node exits if its only disk is refused, and waits for one that fails.
+    if let [path] = paths
+        && !lacks_mount(path)
+    {
+        check_cluster_id(path, read_cluster_id(path).ok().flatten(), cluster)?;
+        let is_unused = DirectoryContent::read(path).is_ok_and(|it| it == DirectoryContent::Unused);
+        ensure!(may_format || !is_unused, describe_unformatted(path));
+    }
+    Ok(())
+}
+
 /// Locks and recovers the data directory. With `may_format`, an empty one is formatted first.
 fn open_storage(
     config: &NodeConfig,
@@ -143,14 +176,7 @@ fn open_storage(
     let (directory, cluster) = (&config.data_directory, identity.cluster);
     let cluster_path = directory.join(CLUSTER_FILE);
     let recorded_cluster = read_cluster_id(directory)?;
-    if let Some(recorded_cluster) = recorded_cluster {
-        ensure!(
-            recorded_cluster == cluster,
-            "{} names the cluster {recorded_cluster}, but the certificate is for {cluster}; check \
-             `data_directory` and the credentials",
-            cluster_path.display()
-        );
-    }
+    check_cluster_id(directory, recorded_cluster, cluster)?;
     // A failed disk answers neither way.
     let is_missing = || directory.try_exists().is_ok_and(|is_present| !is_present);
     if may_format && is_missing() {

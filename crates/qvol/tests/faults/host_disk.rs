@@ -177,6 +177,34 @@ fn host_with_a_hung_disk_can_be_drained() {
     scenario.verify_history(HOST);
 }
 
+#[test]
+fn reload_with_a_hung_disk_releases_the_guests_for_a_successor() {
+    let disk = LoopDisk::create();
+    let scenario = disk.start_scenario();
+    // The socket is closed, because a full one would block the shutdown's notifications.
+    let host = spawn_host(&scenario).0;
+    scenario.wait_until_all_healthy();
+    let load = scenario.start_writers(&scenario.list_node_uris(HOST));
+    let node = scenario.get_node(HOST);
+    let client = RawClient::open(&node, Transport::Unix, VOLUME);
+
+    // Declared before the hang, so that it is dropped after it.
+    let successor;
+    let hang = disk.hang();
+    wait_until("status reports the disk", || scenario.find_problem("disk_unavailable").is_some());
+    let output = scenario.run(&["reload", "--force", &host.get_pid().to_string()]);
+    assert_contains(&output, "a disk hangs");
+    client.wait_until_closed();
+    wait_until("the peer port is free", || std::net::TcpListener::bind(&node.peer_address).is_ok());
+    successor = spawn_host(&scenario);
+    assert_serving(&load);
+    assert_watchdog_is_fed(&successor.1);
+    drop(hang);
+    scenario.wait_until_all_healthy();
+    stop_load(load);
+    scenario.verify_history(HOST);
+}
+
 /// Checks that [`HOST`], which has started without its disk, serves and later uses the disk again.
 fn check_service_until_repair(
     scenario: &Scenario,

@@ -94,6 +94,107 @@ fn a_reload_needs_a_change_a_valid_config_and_a_majority() {
 }
 
 #[test]
+fn a_reload_refuses_a_config_with_which_the_node_would_exit_or_lose_its_clients() {
+    let (cluster, node) = start_cluster();
+    let mut client = RawClient::open(&node, Transport::Unix, "disk");
+    let (pid, path) = (get_pid(&cluster), cluster.get_config_path());
+    let text = fs::read_to_string(&path).unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let other_path = cluster.get_directory().join("other").display().to_string();
+    let change_config = |key: &str, value: &str| {
+        let mut config: toml::Table = text.parse().unwrap();
+        config["hosts"]["node1"].as_table_mut().unwrap().insert(key.into(), value.into());
+        fs::write(&path, config.to_string()).unwrap();
+    };
+    for (key, value) in [
+        ("peer_listen", &listener.local_addr().unwrap().to_string()),
+        ("nbd_socket", &other_path),
+        ("state_directory", &other_path),
+    ] {
+        change_config(key, value);
+        assert_contains(&cluster.run_failing(&["reload", "--force", &pid]), key);
+        client.write_block(0, 1);
+    }
+
+    // The node itself has `--format-if-empty`.
+    change_config("data_directory", &other_path);
+    let credentials = node.credentials_dir.to_str().unwrap();
+    let error = cluster.run_failing(&["node", "--credentials", credentials, "--check-restart=1"]);
+    assert_contains(&error, "missing or not formatted");
+
+    // The binary is older than the directory, as in a rollback.
+    fs::write(&path, text).unwrap();
+    let format_path = node.data_dir.join("format");
+    fs::write(format_path, "qvol data directory, format version 1000\n").unwrap();
+    assert_contains(&cluster.run_failing(&["reload", "--force", &pid]), "1000");
+    assert_eq!(client.read_block(0), 1);
+}
+
+#[test]
+fn a_restart_waits_for_the_backlog_of_a_rate_limited_client() {
+    const WRITE_COUNT: u8 = 60;
+    let (cluster, node) = start_cluster();
+    cluster.run(&["volume", "set", "disk", "--iops", "10"]);
+    let mut client = RawClient::open(&node, Transport::Unix, "disk");
+    let get_offset = |value| u64::from(value) * 4096;
+    (1..=WRITE_COUNT).for_each(|it| client.send_bytes(&encode_write(get_offset(it), it, 4096)));
+    cluster.control_nodes("restart", &["node1"]);
+    (1..=WRITE_COUNT).for_each(|_| assert_eq!(client.receive_bytes(16)[4..8], [0; 4]));
+    cluster.run(&["volume", "set", "disk", "--iops", "0"]);
+    (1..=WRITE_COUNT).for_each(|it| assert_eq!(client.read_block(get_offset(it)), it));
+}
+
+#[test]
+fn a_restart_keeps_the_largest_requests_and_unread_replies() {
+    const LENGTH: u32 = qvol_nbd::MAX_PAYLOAD_BYTES;
+    let (cluster, node) = start_cluster();
+    for (transport, value) in TRANSPORTS.into_iter().zip(1..) {
+        let mut client = RawClient::open(&node, transport, "disk");
+        let write = encode_write(0, value, LENGTH);
+        // The second part leaves out only the last byte.
+        for part in [&write[..write.len() / 2], &write[write.len() / 2..write.len() - 1]] {
+            client.send_bytes(part);
+            cluster.control_nodes("restart", &["node1"]);
+        }
+        client.send_bytes(&write[write.len() - 1..]);
+        assert_eq!(client.receive_bytes(16)[4..8], [0; 4]);
+
+        // These exceed the memory budget, so the last ones wait undecoded.
+        (0..8).for_each(|_| client.send_bytes(&encode_header(CMD_READ, 0, LENGTH)));
+        cluster.control_nodes("restart", &["node1", "node1"]);
+        let expected = vec![value; LENGTH as usize];
+        for _ in 0..8 {
+            assert_eq!(client.receive_bytes(16)[4..8], [0; 4]);
+            assert!(client.receive_bytes(LENGTH as usize) == expected);
+        }
+        client.disconnect();
+    }
+}
+
+#[test]
+fn a_tls_client_reconnects_and_loses_no_write() {
+    let (cluster, node) = start_cluster();
+    let directory = cluster.get_directory().join("tls").display().to_string();
+    cluster.run(&["cert", "issue", "nbd-client", "vm", "--output-directory", &directory]);
+    let (host, port) = node.nbd_address.split_once(':').unwrap();
+    let mut command = Command::new("qemu-io");
+    command.arg(format!("--object=tls-creds-x509,id=tls,endpoint=client,dir={directory}"));
+    command.arg("--image-opts").arg(format!(
+        "driver=nbd,host={host},port={port},export=disk,tls-creds=tls,reconnect-delay=60"
+    ));
+    for verb in ["write", "read"] {
+        for index in 1..64 {
+            command.args(["-c", &format!("{verb} -P {index} {index}M 256k"), "-c", "sleep 20"]);
+        }
+    }
+    let mut client = cluster.spawn("tls", &mut command);
+    wait_until("qemu-io writes", || !cluster.show_volume("disk")["writer"].is_null());
+    cluster.control_nodes("restart", &["node1", "node1"]);
+    assert!(!client.wait_for_success().contains("failed"));
+    assert_contains(&node.read_log(), "a TLS connection cannot outlast a restart");
+}
+
+#[test]
 fn a_request_without_a_majority_cancels_the_restart() {
     let (cluster, node) = start_cluster();
     let mut client = RawClient::open(&node, Transport::Unix, "disk");

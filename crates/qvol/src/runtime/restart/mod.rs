@@ -25,9 +25,10 @@ use rustix::process::{Signal, getpid, kill_process};
 pub use self::control::{Outcome, Request, request_restart};
 use self::inheritance::{FORMAT_VERSION, Inheritance, build_command, copy_listeners};
 use super::listeners;
-use crate::config::Config;
+use crate::config::{Config, NodeConfig};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const BLOCKED_THREAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Waits for this process to become ready, if it is a restarted one.
 static REQUESTER: Mutex<Option<UnixStream>> = Mutex::new(None);
@@ -37,6 +38,12 @@ pub struct RestartArgs {
     /// Only check that this program could continue a process whose state has this format
     #[arg(long, hide = true, value_name = "VERSION")]
     check_restart: Option<u32>,
+}
+
+impl RestartArgs {
+    pub fn is_check(&self) -> bool {
+        self.check_restart.is_some()
+    }
 }
 
 /// Returns whether this is a restarted process.
@@ -55,6 +62,7 @@ struct Checks {
     config_path: PathBuf,
     config_bytes: Option<Vec<u8>>,
     credentials: Credentials,
+    fixed_settings: Vec<String>,
     /// `None` for a process without replicas, which needs no `ok-to-stop`.
     admin_address: Option<String>,
 }
@@ -67,20 +75,18 @@ struct Plan {
 }
 
 impl Restarter {
-    /// Call this before any socket is opened. With `--check-restart`, it exits.
+    /// Call this before any socket is opened. With `--check-restart`, it exits. `host` is `None`
+    /// for a frontend.
     pub fn new(
         arguments: &RestartArgs,
         config: &Config,
         credentials: &Credentials,
-        admin_address: Option<String>,
+        host: Option<&NodeConfig>,
     ) -> anyhow::Result<Self> {
+        let fixed_settings = list_fixed_settings(credentials, host);
         if let Some(version) = arguments.check_restart {
             ensure!(version == FORMAT_VERSION, "cannot read a restart's state of format {version}");
-            if admin_address.is_some() {
-                let cluster = credentials.get_identity().cluster;
-                config.store.to_catalog_config().open(cluster).context("invalid [store]")?;
-            }
-            println!("{}", describe_identity(credentials));
+            println!("{}", fixed_settings.join("\n"));
             std::process::exit(0);
         }
         let predecessor = Inheritance::take()?.map(|inheritance| {
@@ -92,7 +98,8 @@ impl Restarter {
             config_path: config.path.clone(),
             config_bytes: fs::read(&config.path).ok(),
             credentials: credentials.clone(),
-            admin_address,
+            fixed_settings,
+            admin_address: host.map(|it| it.get_admin_address(&credentials.get_identity().name)),
         };
         Ok(Self { checks, predecessor })
     }
@@ -124,15 +131,40 @@ impl Restarter {
         if handle.is_shutdown_requested() {
             return Ok(guards);
         }
+        exit_if_disk_hangs(&requester)?;
         tracing::info!(connection_count = host.sockets.len(), "running the new program");
         drop(guards);
         match (Inheritance { host, listeners, requester }).execute(&binary)? {}
     }
 }
 
-fn describe_identity(credentials: &Credentials) -> String {
+/// Returns what a restart must not change, because the new program could then exit or lose its
+/// clients or its markers. The next and the previous release compare these lines.
+fn list_fixed_settings(credentials: &Credentials, host: Option<&NodeConfig>) -> Vec<String> {
     let identity = credentials.get_identity();
-    format!("{} {} of {}", identity.role, identity.name, identity.cluster)
+    let mut lines = vec![format!("{} {} of {}", identity.role, identity.name, identity.cluster)];
+    if let Some(host) = host {
+        lines.extend([
+            format!("peer_listen = {}", host.peer_listen),
+            format!("nbd_socket = {:?}", host.nbd_socket),
+            format!("state_directory = {:?}", host.state_directory),
+        ]);
+    }
+    lines
+}
+
+/// The last check before `execve`, since the drain can take seconds. After the kill, `socket-closer`
+/// closes the sockets.
+fn exit_if_disk_hangs(requester: &UnixStream) -> anyhow::Result<()> {
+    let deadline = Instant::now() + BLOCKED_THREAD_TIMEOUT;
+    while has_blocked_thread() {
+        if Instant::now() > deadline {
+            control::write_line(requester, &Outcome::Exiting).ok();
+            kill_process(getpid(), Signal::KILL)?;
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+    Ok(())
 }
 
 impl Checks {
@@ -209,12 +241,12 @@ impl Checks {
         let [actual, errors] =
             [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
         ensure!(output.status.success(), "{} ({})", errors.trim(), output.status);
-        let expected = describe_identity(&self.credentials);
-        ensure!(
-            actual.trim() == expected,
-            "it would run as {:.200?}, not {expected:?}",
-            actual.trim()
-        );
+        for expected in &self.fixed_settings {
+            ensure!(
+                actual.lines().any(|line| line == expected),
+                "it would not keep `{expected}`; such a change needs `systemctl restart`"
+            );
+        }
         Ok(())
     }
 

@@ -15,6 +15,7 @@ No check can find it in time: during the copy, nothing about the file changes.
 - The node has no privileges, so `qvol-pin.service` sets the attribute. It also pins the added disks, from a table that the node's user can write: at worst it pins a directory that holds all 68 files of a disk. It follows no symbolic link in the directory that the node's user can write.
   It is not an `ExecStartPre`, because the files do not exist before the first start, and a hung disk must not fail the node's start.
 - The packaged node opens a disk only once it is pinned. At first the unit ran after the node's start, which left a disk unprotected for up to 35 s, and an added disk until the operator acted.
+- Root's node pins its disks itself, since the proof below covers only a node that cannot. Test clusters do not, so that `rm` still removes them.
 - The directory stays pinned after a stop. Otherwise an `mv` that began under the running node could still delete the files.
 - An unpinned disk is a note in `qvol status`, and not a problem. As a problem, it would fail `status` on every cluster without root, such as `qvol dev`.
 - There are 64 data files, which limits a disk to 240 TiB. Empty ones cost an inode each.

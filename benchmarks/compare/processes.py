@@ -48,7 +48,8 @@ def run_command(
     try:
         process = subprocess.Popen(
             words,
-            env={**os.environ, **(environment or {})},
+            # Root's node would pin its directory, which then could not be removed.
+            env={**os.environ, "QVOL_REQUIRE_PIN": "false", **(environment or {})},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,

@@ -69,7 +69,7 @@ start_node() {
         qvol join --dir "$directory" <"$bundle/$host.invitation" >/dev/null
     fi
     log_event start
-    qvol --config "$directory/qvol.toml" node >>"$results/node.log" 2>&1 &
+    QVOL_REQUIRE_PIN=false qvol --config "$directory/qvol.toml" node >>"$results/node.log" 2>&1 &
     echo $! >"$results/node.pid"
 }
 

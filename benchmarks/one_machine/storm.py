@@ -141,7 +141,9 @@ class Storm:
         read_end, write_end = os.pipe()
         for name in self.nodes:
             credentials = directory / f"nodes/{name}/credentials"
-            command = self.cluster.build_command("node", "--credentials", credentials)
+            command = self.cluster.build_command(
+                "node", "--format-if-empty", "--credentials", credentials
+            )
             with open(directory / f"logs/{name}.log", "a") as log:
                 pid = subprocess.Popen(
                     ["sh", "-c", 'read -r _; exec "$@"', "-", *command],

@@ -8,6 +8,8 @@ import threading
 from pathlib import Path
 
 cleanup_stack = contextlib.ExitStack()
+# Root's nodes would pin their directories, which the cases move and delete.
+os.environ["QVOL_REQUIRE_PIN"] = "false"
 
 
 def get_program(variable="QVOL"):

@@ -7,13 +7,11 @@
 use std::{fs::File, io, path::Path};
 
 use rustix::fs::{
-    AtFlags, IFlags, StatxAttributes, StatxFlags, ioctl_getflags, ioctl_setflags, statat, statx,
+    AtFlags, IFlags, Mode, OFlags, StatxAttributes, StatxFlags, ioctl_getflags, ioctl_setflags,
+    open, statat, statx,
 };
 
-use super::{
-    directory::{Directory, open_directory},
-    open_trusted_path,
-};
+use super::directory::{Directory, open_directory};
 use crate::{DATA_FILE_COUNT, FileId, OpenError};
 
 /// The name of that subdirectory of a data directory.
@@ -33,9 +31,14 @@ pub(super) fn is_pinned(data_directory: &File) -> io::Result<bool> {
 
 /// Pins the mapped files of `data_directory`, which takes `CAP_LINUX_IMMUTABLE`. Returns false, and
 /// changes nothing, if a node has not created all of them yet.
+///
+/// It follows any link to `data_directory`, as the node does: only a disk's files can be pinned.
 pub fn pin_files(data_directory: &Path) -> io::Result<bool> {
     let pin = || {
-        let handle = open_directory(open_trusted_path(data_directory)?, MAPPED_DIRECTORY)?;
+        let handle = open_directory(
+            open(data_directory, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?,
+            MAPPED_DIRECTORY,
+        )?;
         for file in list_mapped_files() {
             statat(&handle, file.to_string(), AtFlags::SYMLINK_NOFOLLOW)?;
         }

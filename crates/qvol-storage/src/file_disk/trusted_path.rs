@@ -1,6 +1,6 @@
 //! Opens a path for root without following a symbolic link that another user has created.
 //!
-//! The node's user can write its directories, and root runs `qvol format` and `qvol pin` in them.
+//! The node's user can write its directories, and root runs `qvol format` and `qvol unpin` in them.
 
 use std::{
     ffi::OsStr,

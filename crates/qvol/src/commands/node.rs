@@ -18,7 +18,7 @@ use crate::{
     runtime::{
         self, Supervisor,
         cache_directory::{load_machine_id, prepare_cache_directory},
-        disk,
+        disk::{self, Pinning},
         disks::DiskSet,
         listeners::{NbdListeners, bind_optional_tcp, bind_tcp},
         logging,
@@ -37,12 +37,12 @@ pub struct NodeArgs {
     /// The directory of the host certificate, which names the node [default: credentials/host]
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
-    /// Create and format an empty data directory; unsafe where a disk could fail to mount
+    /// Create and format an empty data directory, and do not pin it; for test clusters only
     #[arg(long)]
     format_if_empty: bool,
-    /// Use a disk only once `qvol pin` has pinned it, as qvol.service does
-    #[arg(long, env = "QVOL_REQUIRE_PIN")]
-    require_pin: bool,
+    /// true: use a disk only once it is pinned; false: pin none [default: pin if permitted]
+    #[arg(long, env = "QVOL_REQUIRE_PIN", value_name = "BOOL")]
+    require_pin: Option<bool>,
     #[command(flatten)]
     restart: RestartArgs,
 }
@@ -75,7 +75,11 @@ impl NodeArgs {
         let nbd_listeners = NbdListeners::open(&host.nbd_socket)?;
         let nbd_address = host.nbd_listen.filter(|_| nbd_listeners.tcp.is_none());
         let mut disks = DiskSet::load(host, &identity, self.format_if_empty);
-        disks.requires_pin = self.require_pin;
+        disks.pinning = match self.require_pin {
+            Some(true) => Pinning::Required,
+            None if !self.format_if_empty => Pinning::Attempted,
+            _ => Pinning::Disabled,
+        };
         let role = qvol_core::Role::Host(describe_host(&identity, host, &disks));
         let cache_directory = prepare_cache_directory(host, &identity);
         let machine = load_machine_id(cache_directory.as_deref(), &host.nbd_socket);

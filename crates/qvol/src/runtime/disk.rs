@@ -11,7 +11,9 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use qvol_core::{ClusterId, Slot};
 use qvol_node::{DiskOpenError, DiskOpener, FileCheck, FileState};
-use qvol_storage::{DiskError, FileDisk, MAPPED_DIRECTORY, MappedEngine, OpenError, unpin_files};
+use qvol_storage::{
+    DiskError, FileDisk, MAPPED_DIRECTORY, MappedEngine, OpenError, pin_files, unpin_files,
+};
 use qvol_transport::{credentials::Identity, durable_files};
 use rustix::io::Errno;
 
@@ -26,6 +28,16 @@ pub const CLUSTER_FILE: &str = "cluster-id";
 /// `qvol pin --watch` normally takes under a second. After this time the disk is opened again.
 const PIN_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Whether a node pins a disk before it uses it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pinning {
+    Disabled,
+    /// It does if it has the privilege, and the file system has the attribute.
+    Attempted,
+    /// Otherwise the disk waits for `qvol pin`.
+    Required,
+}
+
 #[derive(Clone)]
 pub struct DataDirectory {
     /// From [`NodeConfig::for_disk`].
@@ -33,7 +45,7 @@ pub struct DataDirectory {
     pub identity: Identity,
     pub slot: Slot,
     pub may_format: bool,
-    pub requires_pin: bool,
+    pub pinning: Pinning,
     /// Gets the error of each attempt that will be repeated.
     pub on_failure: Arc<dyn Fn(String) + Send + Sync>,
 }
@@ -69,7 +81,11 @@ impl DiskOpener for DataDirectory {
                 false => DiskOpenError::Refused(error.into()),
             }
         })?;
-        if self.requires_pin && !wait_until_pinned(engine.get_disk()) {
+        if self.pinning != Pinning::Disabled {
+            // `qvol status` reports a disk that stays unpinned.
+            _ = pin_files(&self.config.data_directory);
+        }
+        if self.pinning == Pinning::Required && !wait_until_pinned(engine.get_disk()) {
             let message = format!(
                 "{} is not pinned, so an `mv` could lose its writes; see `journalctl -u qvol-pin`, \
                  or run `qvol pin` as root",

@@ -8,6 +8,8 @@ use super::WAIT_TIMEOUT;
 pub fn build_qvol_command() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_qvol"));
     command.env_remove("QVOL_CONFIG").env_remove("NOTIFY_SOCKET").stdin(Stdio::null());
+    // Root's node would pin its directory, which the test then could not remove.
+    command.env("QVOL_REQUIRE_PIN", "false");
     command
 }
 

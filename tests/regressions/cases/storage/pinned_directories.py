@@ -1,5 +1,6 @@
 """`qvol pin` keeps `mv` and `rm` from unlinking a node's files."""
 
+import os
 import time
 
 from harness.blocks import MIB
@@ -123,6 +124,37 @@ def packaged_node_uses_only_pinned_disks():
     check_promise(is_reported and not is_available(), "an unpinned disk is in use")
     host.run_shell("qvol pin")
     check_promise(wait_until(is_available, 20), "the pinned disk is not in use")
+
+
+@register_case()
+def packaged_node_starts_on_linked_directory():
+    """The link belongs to the service's user, so root does not otherwise follow it."""
+    cluster = RoutedCluster()
+    host = SystemdHost(cluster)
+    host.join_cluster()
+    host.run_shell(
+        "systemctl stop qvol.socket qvol qvol-pin && qvol unpin && cd /var/lib"
+        " && systemctl mask --now var-lib-qvol.mount && echo > /etc/fstab"
+        " && rmdir qvol && ln -s ../../disk qvol && chown -h qvol qvol"
+        " && systemctl start qvol"
+    )
+    is_pinned = wait_until(
+        lambda: (cluster.get_host("spare").get("disk") or {}).get("is_pinned"), 20
+    )
+    check_promise(is_pinned, host.run_shell("journalctl -o cat -u qvol -u qvol-pin"))
+
+
+@register_case()
+def node_of_root_pins_its_disk():
+    cluster = DevCluster()
+    cluster.stop_nodes("node1")
+    del os.environ["QVOL_REQUIRE_PIN"]
+    cluster.nodes["node1"].arguments.remove("--format-if-empty")
+    cluster.start_nodes("node1")
+    is_pinned = wait_until(
+        lambda: (cluster.get_host("node1").get("disk") or {}).get("is_pinned"), 20
+    )
+    check_promise(is_pinned, "node1 is not listed as pinned")
 
 
 @register_case()

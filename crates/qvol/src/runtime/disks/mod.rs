@@ -24,7 +24,10 @@ use self::{
     label::DirectoryContent,
     table::{Directories, DirectoryState, DiskTable},
 };
-use super::{cache_directory::get_cache_directory, disk::DataDirectory};
+use super::{
+    cache_directory::get_cache_directory,
+    disk::{DataDirectory, Pinning},
+};
 use crate::{config::NodeConfig, files};
 
 const TABLE_FILE: &str = "disks.json";
@@ -50,8 +53,7 @@ pub struct DiskSet {
     config: NodeConfig,
     identity: Identity,
     may_format: bool,
-    /// Whether a disk serves only once it is pinned.
-    pub requires_pin: bool,
+    pub pinning: Pinning,
     table: DiskTable,
     paths: Vec<PathBuf>,
 }
@@ -65,7 +67,7 @@ impl DiskSet {
             config: config.clone(),
             identity: identity.clone(),
             may_format,
-            requires_pin: false,
+            pinning: Pinning::Disabled,
             table,
             paths,
         }
@@ -289,7 +291,7 @@ impl DiskManager {
             identity: identity.clone(),
             slot,
             may_format: *may_format,
-            requires_pin: self.set.requires_pin,
+            pinning: self.set.pinning,
             on_failure: std::sync::Arc::new(move |it| {
                 _ = error_sender.try_send(Event::Unavailable(slot, it))
             }),

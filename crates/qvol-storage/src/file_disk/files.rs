@@ -245,9 +245,13 @@ impl Files {
             Request::Remove { file } => (file, self.remove(file)),
             Request::RemoveStep { file, offset, length } => {
                 let open_file = self.open(file, false);
-                match open_file.and_then(|open| free_next_data(&open.handle, offset, length)) {
-                    Ok(Some(end)) => return Ok(Response::Length(end)),
-                    // After an error, the unlink frees the rest.
+                match open_file.map(|open| free_next_data(&open.handle, offset, length)) {
+                    Ok(Ok(Some(end))) => return Ok(Response::Length(end)),
+                    // The unlink frees the rest, but the engine must learn of a failed flush.
+                    Ok(Err(error)) if error.kind() != ErrorKind::StorageFull => {
+                        _ = self.remove(file);
+                        (file, Err(error))
+                    }
                     _ => (file, self.remove(file)),
                 }
             }
@@ -408,6 +412,25 @@ mod tests {
         };
         let result = retry_allocation(write, || Ok(free_bytes));
         (result.err().as_ref().and_then(Errno::from_io_error), attempt_count)
+    }
+
+    #[test]
+    fn failed_removal_step_removes_the_file_and_reports_the_failure() {
+        let temporary = tempfile::TempDir::new().unwrap();
+        let files = Files::new(Directory::lock(temporary.path()).unwrap(), None);
+        let file = FileId::Table(qvol_core::ReplicaId(1));
+        let path = temporary.path().join(file.to_string());
+        std::fs::write(&path, [1; 4096]).unwrap();
+        // A read-only descriptor fails the step.
+        let (handle, (length, growth_lock, last_use, inode)) =
+            (File::open(&path).unwrap(), Default::default());
+        let open_file = OpenFile { handle, length, growth_lock, last_use, inode };
+        lock(&files.open_files).insert(file, Arc::new(open_file));
+        let step = || files.execute(Request::RemoveStep { file, offset: 0, length: 1 << 20 });
+        let error = step().unwrap_err();
+        assert!(error.is_device_failure() && !path.exists());
+        assert!(error.to_string().contains("Bad file descriptor"), "{error}");
+        assert!(matches!(step(), Ok(Response::Done)));
     }
 
     #[test]

@@ -38,6 +38,6 @@ What can be kept is that the copy never passes as current (`copies_of_unpinned_d
 
 **Symbolic links.** Root's `qvol format` wrote through a link at `probe`, and gave the target of a link in the state directory to the user `qvol`. Dropping privileges first would need
 the `chown` before the check that the directory is qvol's. `openat2` is refused by the unit's `RestrictSUIDSGID`. So each entry is opened with `O_NOFOLLOW`, relative to its open directory,
-and root resolves the directory's own path by components, through its own links only.
+and root resolves the directory's own path by components, through its own links only. `qvol pin` follows any link, since the node waits for it.
 
 **Tests.** The regression cases `pinned_directories`, `moved_directories`, `unlinked_files` and `file_systems`, and `mapped_files` in `qvol-storage`.

@@ -98,6 +98,14 @@ def packaged_unit_pins_disk():
     )
     cluster.wait_for_hosts(4)
     check_pinned()
+    # As when a node of 0.2.0 crashes after the package's upgrade.
+    host.run_shell(
+        "systemctl stop qvol-pin && chattr -i /var/lib/qvol/mapped"
+        " && systemctl kill --signal KILL --kill-whom main qvol"
+    )
+    command = "lsattr -d /var/lib/qvol/mapped"
+    is_pinned = wait_until(lambda: "i" in host.run_shell(command).split()[0], 20)
+    check_promise(is_pinned, "an automatic restart does not start qvol-pin")
 
 
 @register_case()

@@ -239,3 +239,46 @@ fn status_is_critical_while_a_guests_node_is_down() {
     wait_until("the problem is reported", || cluster.find_problem("guest_node_down").is_some());
     assert_eq!(cluster.find_problem("guest_node_down").unwrap()["severity"], "critical");
 }
+
+#[test]
+fn resize_refuses_a_domain_whose_disk_cannot_reconnect() {
+    let (cluster, node) = start_cluster();
+    let uri = cluster.run_json(&["volume", "uri", "disk"]);
+    let (export, socket) = (uri["guest_export"].as_str().unwrap(), node.nbd_socket.display());
+    let path = cluster.get_directory().join("virsh");
+    for reconnect in ["", "<reconnect delay='0'/>"] {
+        let xml = format!(
+            "<domain><devices><disk type='network'><source protocol='nbd' name='{export}' index='1'>\
+             <host transport='unix' socket='{socket}'/>{reconnect}</source><target dev='vda'/></disk>\
+             </devices></domain>"
+        );
+        fs::write(&path, format!("#!/bin/sh\necho \"{xml}\"\n")).unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o755)).unwrap();
+        let mut command =
+            cluster.build_command(&["volume", "resize", "disk", "--size=1GiB", "--domain=vm"]);
+        let error = run_failing_command(command.env("PATH", cluster.get_directory()));
+        assert_contains(&error, "has no <reconnect>");
+        assert_eq!(cluster.show_volume("disk")["size_bytes"], crate::SIZE);
+    }
+}
+
+#[test]
+fn planned_and_cancelled_restarts_reopen_every_disk() {
+    let cluster = TestCluster::start(&["--nodes", "3", "--disks", "2", "--set", "wal_size=12MiB"]);
+    let (node, volumes) = (cluster.get_node("node1"), ["a", "b", "c", "d"]);
+    let mut clients = volumes.map(|name| {
+        cluster.create_volume(name, "4MiB", &[]);
+        RawClient::open(&node, Transport::Unix, name)
+    });
+    cluster.control_nodes("restart", &["node1"]);
+    clients.iter_mut().for_each(|client| client.write_block(0, 1));
+    volumes.iter().for_each(|name| cluster.wait_until_healthy(name));
+    cluster.control_nodes("kill", &["node2", "node3"]);
+    clients[0].send_bytes(&encode_write(4096, 2, 4096));
+    run_failing_command(&mut cluster.build_dev_command(&["node", "restart", "node1"]));
+    // Each majority now needs one of the disks of node1.
+    cluster.control_nodes("start", &["node2"]);
+    assert_eq!(clients[0].receive_bytes(16)[4..8], [0; 4]);
+    clients.iter_mut().for_each(|client| assert_eq!(client.read_block(0), 1));
+    assert_eq!(cluster.find_problem("disk_unavailable"), None);
+}

@@ -79,6 +79,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(declare_copy_exact))
         .routes(routes!(check_stop))
         .routes(routes!(set_resync_limits))
+        .merge(capacity::build_router())
         .merge(disks::build_router())
         .split_for_parts();
     add_error_responses(&mut document);
@@ -403,8 +404,9 @@ async fn abandon_volume(
 async fn resize_volume(
     State(service): Shared,
     Selected(selector): Selected,
-    Body(ResizeRequest { size_bytes }): Body<ResizeRequest>,
+    Body(ResizeRequest { size_bytes, allow_oversize }): Body<ResizeRequest>,
 ) -> ApiResult<()> {
+    service.check_volume_size(size_bytes, allow_oversize).await?;
     let location = match selector.id {
         Some(_) => Some(service.cluster.select_volume(&selector).await?.1.location),
         None => None,

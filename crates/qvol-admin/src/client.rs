@@ -104,8 +104,11 @@ impl Client {
         Ok(VolumeSelector { name: selector.name.clone(), id: Some(version.id) })
     }
 
-    pub fn resize_volume(&self, selector: &VolumeSelector, size_bytes: u64) -> ApiResult<()> {
-        let request = ResizeRequest { size_bytes };
+    pub fn resize_volume(
+        &self,
+        selector: &VolumeSelector,
+        request: ResizeRequest,
+    ) -> ApiResult<()> {
         self.send(Method::PUT, &format_volume_path(selector, "/size")?, Some(request))
     }
 
@@ -267,6 +270,19 @@ impl Client {
 
     pub fn get_policy(&self) -> ApiResult<qvol_core::ClusterPolicy> {
         self.get("/v1/policy")
+    }
+
+    pub fn get_capacity(&self) -> ApiResult<CapacityReport> {
+        self.get("/v1/capacity")
+    }
+
+    pub fn get_rebalance(&self) -> ApiResult<RebalanceReport> {
+        self.get("/v1/rebalance")
+    }
+
+    pub fn set_rebalancing_paused(&self, is_paused: bool) -> ApiResult<()> {
+        let method = if is_paused { Method::PUT } else { Method::DELETE };
+        self.send(method, "/v1/rebalance/pause", None::<()>)
     }
 
     pub fn get_upgrade(&self) -> ApiResult<UpgradeReport> {

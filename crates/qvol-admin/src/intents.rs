@@ -14,7 +14,7 @@ const INTENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Service {
     pub async fn create_volumes(&self, request: CreateRequest) -> ApiResult<Vec<CreateOutcome>> {
-        let CreateRequest { names, size_bytes, nodes } = request;
+        let CreateRequest { names, size_bytes, nodes, allow_oversize } = request;
         if !(1..=MAX_CREATE_BATCH).contains(&names.len()) || nodes.len() > qvol_core::REPLICA_COUNT
         {
             return Err(ApiError::invalid(format!(
@@ -24,6 +24,7 @@ impl Service {
                 nodes.len()
             )));
         }
+        self.check_volume_size(size_bytes, allow_oversize).await?;
         let specs = names.iter().map(|name| VolumeSpec {
             name: name.clone(),
             size_bytes,

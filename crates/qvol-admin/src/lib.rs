@@ -6,6 +6,7 @@
 
 mod api;
 mod authorization;
+mod capacity;
 mod certificates;
 mod client;
 mod cluster;
@@ -43,6 +44,7 @@ mod voter_watch;
 mod writer_commands;
 mod writer_reports;
 
+pub use capacity::{CapacityReport, DiskAddress, MoveReport, RebalanceReport, SpaceReport};
 pub use certificates::{CertificateReport, ConnectedClient};
 pub use client::Client;
 pub use commands::{CommandReport, CommandRequest, RequestedAction, VolumeVersion};

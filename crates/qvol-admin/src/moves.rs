@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use qvol_core::{Call, CallError, NodeId, PlacementCandidate, VolumeCall, choose_host};
+use qvol_core::{
+    Call, CallError, INDEPENDENT_SAMPLE_COUNT, NodeId, PlacementCandidate, VolumeCall, choose_host,
+};
 
 use crate::{ApiResult, cluster::Cluster, surveyed_volume::SurveyedVolume};
 
@@ -45,10 +47,18 @@ pub async fn try_answering_targets(
     let mut candidates = Vec::from_iter(usable.map(|(&node, it)| PlacementCandidate {
         node,
         rack: &it.host.rack,
-        weight: it.space.free_bytes,
+        load: it.get_load(),
     }));
     for _ in 0..MAX_TARGET_COUNT {
-        let Some(to) = choose_host(&candidates, &racks, &mut fastrand::Rng::new()) else { break };
+        let Some(to) = choose_host(
+            &candidates,
+            &racks,
+            volume.report.size_bytes,
+            INDEPENDENT_SAMPLE_COUNT,
+            &mut fastrand::Rng::new(),
+        ) else {
+            break;
+        };
         match start_move(Some(to)).await {
             Err(CallError::Refused(_)) => candidates.retain(|candidate| candidate.node != to),
             result => return Ok(result.is_ok()),

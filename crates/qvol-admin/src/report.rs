@@ -396,6 +396,9 @@ pub struct CreateRequest {
     /// At most 1,024.
     pub names: Vec<String>,
     pub size_bytes: u64,
+    /// Accepts a size above both 256 GiB and ten times the largest disk.
+    #[serde(default)]
+    pub allow_oversize: bool,
     /// Up to three hosts that each get a replica. The others are placed by rack and free space.
     #[serde(default)]
     pub nodes: Vec<String>,
@@ -413,6 +416,9 @@ pub struct CreateOutcome {
 #[serde(deny_unknown_fields)]
 pub struct ResizeRequest {
     pub size_bytes: u64,
+    /// Accepts a size above both 256 GiB and ten times the largest disk.
+    #[serde(default)]
+    pub allow_oversize: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -11,7 +11,7 @@ mod operation;
 pub mod records;
 mod store;
 
-pub use agent::{Agent, AgentEvent, MAX_STORED_TOMBSTONE_COUNT};
+pub use agent::{Agent, AgentEvent, MAX_STORED_TOMBSTONE_COUNT, moves};
 pub use driver::Catalog;
 pub use health::{StoreHealth, StoreState};
 pub use operation::*;

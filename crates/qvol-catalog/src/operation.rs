@@ -58,6 +58,8 @@ pub enum Operation {
     RevokeCertificate(String),
     /// Raises the cluster's version to this feature level, if every host has it.
     FinalizeUpgrade(u32),
+    /// The moves in progress finish.
+    SetRebalancingPaused(bool),
     /// Returns [`OperationReply::Intents`].
     ListIntents,
 }

@@ -140,6 +140,8 @@ pub enum VolumeCall {
     /// Starts to replace the voter on `from`, and returns when the learner is in the config or
     /// `from` holds no voter. Without `to`, the controller picks the host.
     Move { from: NodeId, to: Option<NodeId> },
+    /// Like [`Self::Move`], but qvol chose it, so the new replica is not pinned. `slot` is a disk of `to`.
+    Relocate { from: NodeId, to: Option<NodeId>, slot: Option<crate::Slot> },
     /// Abandons the membership change in progress.
     AbortMove,
     /// Returns [`Reply::Outcome`] or, if another command deleted the volume, [`CallError::Deleted`].

@@ -19,6 +19,27 @@ pub enum DiskMode {
     Removed,
 }
 
+/// The disks of a host that may get a new replica.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum SlotFilter {
+    #[default]
+    Any,
+    Except(Slot),
+    Only(Slot),
+}
+
+impl SlotFilter {
+    pub fn allows_slot(self, slot: Slot) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Except(excluded) => slot != excluded,
+            Self::Only(required) => slot == required,
+        }
+    }
+}
+
 /// What a host knows of a disk without opening it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiskInfo {
@@ -38,6 +59,10 @@ pub struct DiskStatus {
     pub is_pinned: bool,
     /// The replicas that have a config, whether or not they are members.
     pub replica_count: usize,
+    /// The sum of their volumes' sizes.
+    pub provisioned_bytes: u64,
+    /// The space that all replicas take.
+    pub allocated_bytes: u64,
     /// Those that are [`crate::ReplicaCondition::Copied`].
     pub copied_replica_count: usize,
 }

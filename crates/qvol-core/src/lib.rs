@@ -67,7 +67,9 @@ pub use metrics::{
     LATENCY_BOUNDS_MICROS, LatencyHistogram, LoopMetrics, RequestMetrics, UsageTotals, VolumeUsage,
 };
 pub use patch::Patch;
-pub use placement::{PlacementCandidate, choose_host};
+pub use placement::{
+    COORDINATED_SAMPLE_COUNT, DiskLoad, INDEPENDENT_SAMPLE_COUNT, PlacementCandidate, choose_host,
+};
 pub use policy::{
     BASE_FEATURE_LEVEL, ClusterPolicy, HostPolicy, MAX_FEATURE_LEVEL, MAX_HOST_POLICY_COUNT,
     MAX_REVOKED_SERIAL_COUNT, Versioned,

@@ -1,23 +1,92 @@
-//! Chooses hosts for replicas.
+//! Chooses hosts for replicas: for creates, replacements, drains and rebalancing.
 
-use crate::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskMode, DiskSpace, HostStatus, NodeId};
+
+/// For callers that choose at the same time from the same data, as a rebuild's controllers do. No
+/// host then gets more than twice its share.
+pub const INDEPENDENT_SAMPLE_COUNT: usize = 2;
+/// For a caller that adds each of its choices to the loads before it makes the next.
+pub const COORDINATED_SAMPLE_COUNT: usize = 16;
+
+impl DiskSpace {
+    /// Returns the free bytes that a new replica must leave: the reserve, and 5% for the guests.
+    pub fn get_admission_floor_bytes(self) -> u64 {
+        self.reserve_bytes.saturating_add(self.reserve_bytes.max(self.capacity_bytes / 20))
+    }
+
+    /// Returns the free bytes below which the copy to a new replica stops.
+    pub fn get_copy_floor_bytes(self) -> u64 {
+        self.reserve_bytes.saturating_add(self.reserve_bytes / 2).max(self.capacity_bytes / 20)
+    }
+}
+
+/// Of one disk, or the sum over a host's disks that admit replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DiskLoad {
+    /// The free bytes that new replicas may take.
+    pub available_bytes: u64,
+    /// The sum of the sizes of the volumes that have a replica there.
+    pub provisioned_bytes: u64,
+}
+
+impl DiskLoad {
+    pub fn new(space: DiskSpace, provisioned_bytes: u64) -> Self {
+        let available_bytes = space.free_bytes.saturating_sub(space.get_admission_floor_bytes());
+        Self { available_bytes: if space.is_full { 0 } else { available_bytes }, provisioned_bytes }
+    }
+
+    /// Returns the available bytes that a new replica of `size_bytes` can expect. Volumes are thin,
+    /// so the replicas already there will claim a share in proportion to their sizes.
+    pub fn compute_share_bytes(self, size_bytes: u64) -> u64 {
+        let size = u128::from(size_bytes.max(1));
+        (u128::from(self.available_bytes) * size / (u128::from(self.provisioned_bytes) + size))
+            as u64
+    }
+}
+
+impl std::iter::Sum for DiskLoad {
+    fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
+        loads.fold(Self::default(), |sum, load| Self {
+            available_bytes: sum.available_bytes.saturating_add(load.available_bytes),
+            provisioned_bytes: sum.provisioned_bytes.saturating_add(load.provisioned_bytes),
+        })
+    }
+}
+
+impl HostStatus {
+    pub fn get_load(&self) -> DiskLoad {
+        self.list_loads().sum()
+    }
+
+    /// Returns the load of each disk that admits a new replica.
+    pub fn list_loads(&self) -> impl Iterator<Item = DiskLoad> {
+        let disks = self.list_running_slots().filter_map(|slot| self.disks.get(&slot));
+        let active = disks.filter(|disk| disk.info.mode == DiskMode::Active);
+        active.map(|disk| DiskLoad::new(disk.space, disk.provisioned_bytes))
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlacementCandidate<'a> {
     pub node: NodeId,
     /// Empty if the host has no rack label.
     pub rack: &'a str,
-    /// The relative chance of being chosen, normally the free space.
-    pub weight: u64,
+    pub load: DiskLoad,
 }
 
-/// Picks a host for one more replica of a volume whose other replicas are in `occupied_racks`.
+/// Picks a host for one more replica of a volume of `size_bytes`, whose other replicas are in
+/// `occupied_racks`. The caller leaves out the hosts of those replicas, and any others that it cannot use.
 ///
-/// The rack decides first, so that losing one costs no volume its majority. Among equals the choice
-/// is random by weight: always taking the emptiest host would send a whole rebuild to it.
+/// The rack decides first, so that losing one costs no volume its majority. Among equals it draws
+/// `sample_count` hosts by available bytes, and takes the one that offers the replica the largest
+/// share. Always taking the best host would send a whole rebuild to it.
 pub fn choose_host(
     candidates: &[PlacementCandidate<'_>],
     occupied_racks: &[&str],
+    size_bytes: u64,
+    sample_count: usize,
     rng: &mut fastrand::Rng,
 ) -> Option<NodeId> {
     let count_neighbors = |candidate: &PlacementCandidate<'_>| {
@@ -25,13 +94,14 @@ pub fn choose_host(
     };
     let fewest_neighbors = candidates.iter().map(count_neighbors).min()?;
     let mut total_weight = 0u128;
-    let mut choice = None;
-    for candidate in candidates.iter().filter(|host| count_neighbors(host) == fewest_neighbors) {
-        let weight = u128::from(candidate.weight.max(1));
-        total_weight += weight;
-        if rng.u128(..total_weight) < weight {
-            choice = Some(candidate.node);
-        }
-    }
-    choice
+    let equals = candidates.iter().filter(|host| count_neighbors(host) == fewest_neighbors);
+    let cumulative = Vec::from_iter(equals.map(|candidate| {
+        total_weight += u128::from(candidate.load.available_bytes.max(1));
+        (total_weight, candidate)
+    }));
+    let samples = (0..sample_count).map(|_| {
+        let point = rng.u128(..total_weight);
+        cumulative[cumulative.partition_point(|(end, _)| *end <= point)].1
+    });
+    samples.max_by_key(|it| it.load.compute_share_bytes(size_bytes)).map(|it| it.node)
 }

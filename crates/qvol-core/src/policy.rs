@@ -57,6 +57,8 @@ pub struct ClusterPolicy {
     pub revoked_serials: BTreeSet<String>,
     /// The highest feature level that nodes may use, or 0 until the first reconciler has set it.
     pub cluster_version: u32,
+    /// The rebalancer starts no move. Drains and replacements continue.
+    pub is_rebalancing_paused: Versioned<bool>,
 }
 
 impl ClusterPolicy {
@@ -111,7 +113,8 @@ impl ClusterPolicy {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        let Self { hosts, revoked_serials, cluster_version } = other;
+        let Self { hosts, revoked_serials, cluster_version, is_rebalancing_paused } = other;
+        self.is_rebalancing_paused = self.is_rebalancing_paused.max(*is_rebalancing_paused);
         hosts.iter().for_each(|(node, host)| self.merge_host(*node, *host));
         self.revoked_serials.extend(revoked_serials.iter().cloned());
         self.cluster_version = self.cluster_version.max(*cluster_version);

@@ -39,6 +39,10 @@ enum Command {
     Host(commands::host::HostArgs),
     /// List, add, drain and remove the disks of hosts
     Disk(commands::disk::DiskArgs),
+    /// Show capacity, and used and provisioned space, by cluster, rack and host
+    Df(commands::df::DfArgs),
+    /// Show, pause and resume the automatic moves of replicas
+    Rebalance(commands::rebalance::RebalanceArgs),
     /// Show the hosts' versions, and finalize an upgrade
     Upgrade(commands::upgrade::UpgradeArgs),
     /// Run this host's node
@@ -89,6 +93,8 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Volume(arguments) => arguments.run(&load_config()?),
         Command::Host(arguments) => arguments.run(&load_config()?),
         Command::Disk(arguments) => arguments.run(&load_config()?),
+        Command::Df(arguments) => arguments.run(&load_config()?),
+        Command::Rebalance(arguments) => arguments.run(&load_config()?),
         Command::Upgrade(arguments) => arguments.run(&load_config()?),
         Command::Node(arguments) => arguments.run(&load_config()?),
         Command::Attach(arguments) => arguments.run(&load_config()?),

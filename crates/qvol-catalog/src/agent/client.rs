@@ -14,11 +14,11 @@ use super::{
     context::{Context, Outcome},
     create::{build_exists_error, build_reserved_error, find_existing_volume, get_outcome},
     deletion::{cancel_create, send_command, write_tombstone},
-    drain::{check_drain_change, list_diverged_volumes},
     follow::update_record,
     intent::list_intents,
     intent_driver::start_driving,
     io::Failure,
+    moves::drain::{check_drain_change, list_diverged_volumes},
     policy::{finalize_upgrade, remove_host, update_policy},
     volume::build_not_found_error,
 };
@@ -117,6 +117,13 @@ pub(super) async fn run_operation(
                 })
                 .await?
         }
+        Operation::SetRebalancingPaused(is_paused) => {
+            let change = |policy: &mut ClusterPolicy, _: &CatalogCopy, history| {
+                policy.is_rebalancing_paused.set_value(is_paused, history);
+                Ok(())
+            };
+            request.change_policy(Transaction::default(), change).await?
+        }
         Operation::ListIntents => {
             let intents = request.retry_or_explain(async || describe_intents(context).await).await;
             return intents.map(OperationReply::Intents).map_err(IntentError::Unavailable);
@@ -159,6 +166,7 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
         | Operation::CancelDrain(name) => validate_name(name),
         Operation::RevokeCertificate(_)
         | Operation::FinalizeUpgrade(_)
+        | Operation::SetRebalancingPaused(_)
         | Operation::ListIntents
         | Operation::CheckDeletion(_) => Ok(()),
     }
@@ -355,7 +363,9 @@ impl Request<'_> {
         // A batch gets here late, and still survives a survey that a busy host answered slowly.
         let mut retry_count = 0;
         loop {
-            let Err(cause) = context.surveyor.state.borrow().check_placement(&spec.nodes) else {
+            let Err(cause) =
+                context.surveyor.state.borrow().check_placement(&spec.nodes, spec.size_bytes)
+            else {
                 return Ok(());
             };
             let is_overdue = context.io.get_time() >= deadline && retry_count >= 3;

@@ -13,13 +13,11 @@ use super::{
     follow::may_take_name,
     intent::{is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome},
     io::{Failure, build_reply_error},
+    survey::get_required_bytes,
     surveyed_hosts::check_surveyed_hosts,
     volume::{finish_intent, is_deleted_or_abandoned},
 };
 use crate::{Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
-
-/// Volumes are thin, so a host only has to have room for their first writes.
-const MAX_REQUIRED_BYTES: u64 = 16 << 20;
 
 pub(super) fn build_exists_error(name: &str) -> IntentError {
     IntentError::AlreadyExists(format!(
@@ -159,13 +157,13 @@ async fn create_pending_replicas(
     spec: &VolumeSpec,
     volume: VolumeId,
 ) -> Result<Vec<Member>, Failure> {
-    let nodes = context
-        .surveyor
-        .state
-        .borrow_mut()
-        .choose_hosts(&spec.nodes, &mut context.io.rng.borrow_mut());
+    let nodes = context.surveyor.state.borrow_mut().choose_hosts(
+        &spec.nodes,
+        spec.size_bytes,
+        &mut context.io.rng.borrow_mut(),
+    );
     let nodes = nodes.map_err(Failure::Cluster)?;
-    let required_bytes = spec.size_bytes.min(MAX_REQUIRED_BYTES);
+    let required_bytes = get_required_bytes(spec.size_bytes);
     let create_replica = async |&node: &NodeId| {
         let error = match context
             .io
@@ -176,6 +174,9 @@ async fn create_pending_replicas(
             Ok(_) => build_reply_error(),
             Err(error) => error,
         };
+        if matches!(error, CallError::Refused(_)) {
+            context.surveyor.state.borrow_mut().record_refusal(node, context.io.get_time());
+        }
         if !matches!(error, CallError::Busy(_)) {
             context.surveyor.state.borrow_mut().exclude_host(node);
         }
@@ -251,7 +252,10 @@ pub(super) async fn activate_volume(
         discard_pending_replicas(context, volume, nodes);
         return Ok(None);
     }
-    let config = VolumeConfig::new(volume, spec.name.clone(), spec.size_bytes, members.to_vec());
+    let mut config =
+        VolumeConfig::new(volume, spec.name.clone(), spec.size_bytes, members.to_vec());
+    let is_named = |it: &&Member| spec.nodes.iter().any(|name| NodeId::from_name(name) == it.node);
+    config.pinned_replicas = members.iter().filter(is_named).map(|it| it.replica).collect();
     let activate = |member: &Member| {
         context.io.call_host(member.node, HostCall::ActivateVolume(Box::new(config.clone())))
     };

@@ -8,10 +8,10 @@ use qvol_core::flow::Backoff;
 
 use super::{
     context::{Context, Outcome, Progress},
-    create, deletion, drain,
+    create, deletion,
     intent::{record_error, reload_intent, report_outcome},
     io::Failure,
-    volume,
+    moves, volume,
 };
 use crate::{IntentError, records::*};
 
@@ -113,7 +113,7 @@ async fn run_step(context: &Rc<Context>, intent: &Intent) -> Result<Option<Inten
             deletion::run_queued_delete(context, intent, name, location, *last_index, *tail).await
         }
         Action::Drain { host } | Action::CancelDrain { host } => {
-            drain::run_drain_step(context, intent, host).await
+            moves::drain::run_drain_step(context, intent, host).await
         }
     }
 }

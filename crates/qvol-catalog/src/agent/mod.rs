@@ -9,7 +9,6 @@ mod commit;
 mod context;
 mod create;
 mod deletion;
-mod drain;
 mod duplicates;
 mod follow;
 mod intent;
@@ -17,6 +16,7 @@ mod intent_driver;
 mod io;
 mod leftovers;
 mod migration;
+pub mod moves;
 mod name_owners;
 mod names;
 mod policy;
@@ -59,6 +59,7 @@ impl Agent {
         context.spawn(tombstones::run_settlement);
         context.spawn(polling::run_polling);
         context.spawn(names::serve_name_queries);
+        context.spawn(moves::run_rebalancer);
         Self { executor, context }
     }
 

@@ -10,8 +10,8 @@ use std::{
 
 use futures::{StreamExt, lock::Mutex, stream};
 use qvol_core::{
-    CatalogCopy, ClusterPolicy, HostInfo, HostStatus, NodeId, PlacementCandidate, REPLICA_COUNT,
-    VolumeId, VolumeLocation, choose_host,
+    COORDINATED_SAMPLE_COUNT, CatalogCopy, ClusterPolicy, DiskLoad, HostInfo, HostStatus, NodeId,
+    PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeLocation, choose_host,
 };
 
 use super::{
@@ -28,6 +28,10 @@ pub(super) const STRAGGLER_DELAY: Duration = Duration::from_millis(300);
 /// A node that has swapped its placement into an intent activates it within a store timeout and a
 /// call timeout, or reads the intent again.
 const ACTIVATION_WINDOW: Duration = STORE_TIMEOUT.saturating_add(CALL_TIMEOUT);
+/// How long a host that has refused a replica is chosen only if no other qualifies.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Volumes are thin, so a host only has to have room for their first writes.
+const MAX_REQUIRED_BYTES: u64 = 16 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,23 +47,26 @@ struct Observation {
     reachability: Reachability,
     has_answered: bool,
     is_being_asked: bool,
-    /// 0 if the host admits no replica.
-    free_bytes: u64,
-    replica_count: u64,
+    load: DiskLoad,
+    /// The available bytes of the disk that has most.
+    max_available_bytes: u64,
+    refused_at: Option<Duration>,
     /// This node has placed a replica here since the last answer, which the next may not count yet.
     has_new_replica: bool,
     /// The volumes of the host's pending replicas, and when each was first seen.
     pending_volumes: BTreeMap<VolumeId, Duration>,
 }
 
-impl Observation {
-    fn is_eligible(&self) -> bool {
-        self.reachability == Reachability::Reachable && !self.is_draining && self.free_bytes > 0
-    }
+/// Returns the space that a host must have available for a replica of a new volume of `size_bytes`.
+pub(super) fn get_required_bytes(size_bytes: u64) -> u64 {
+    size_bytes.min(MAX_REQUIRED_BYTES)
+}
 
-    /// Volumes are thin, so the replicas already there will claim their share of the free space.
-    fn get_weight(&self) -> u64 {
-        self.free_bytes / (self.replica_count + 1)
+impl Observation {
+    fn is_eligible(&self, size_bytes: u64) -> bool {
+        self.reachability == Reachability::Reachable
+            && !self.is_draining
+            && self.max_available_bytes >= get_required_bytes(size_bytes).max(1)
     }
 
     fn is_awaited(&self) -> bool {
@@ -131,7 +138,7 @@ impl Survey {
 
     /// Whether a host that is still being asked would keep a new volume from repeating a rack.
     fn is_asking_needed_rack(&self) -> bool {
-        let eligible = self.hosts.values().filter(|observation| observation.is_eligible());
+        let eligible = self.hosts.values().filter(|observation| observation.is_eligible(0));
         let racks = BTreeSet::from_iter(eligible.map(|observation| &observation.host.rack));
         let mut asked = self.hosts.values().filter(|it| it.is_being_asked && !it.is_draining);
         racks.len() < REPLICA_COUNT
@@ -183,11 +190,16 @@ impl Survey {
         }
     }
 
+    /// A host can refuse for a cause that its status lacks, such as the space that rebuilds have reserved.
+    pub fn record_refusal(&mut self, node: NodeId, now: Duration) {
+        self.hosts.entry(node).and_modify(|observation| observation.refused_at = Some(now));
+    }
+
     /// Returns why `pinned` and the other hosts cannot hold a new volume now.
-    pub fn check_placement(&self, pinned: &[String]) -> Result<(), String> {
+    pub fn check_placement(&self, pinned: &[String], size_bytes: u64) -> Result<(), String> {
         for name in pinned {
             let problem = match self.hosts.get(&NodeId::from_name(name)) {
-                Some(observation) if observation.is_eligible() => continue,
+                Some(observation) if observation.is_eligible(size_bytes) => continue,
                 None => "is unknown",
                 Some(observation) if observation.is_draining => "is draining",
                 Some(observation) if observation.reachability == Reachability::Reachable => {
@@ -197,7 +209,8 @@ impl Survey {
             };
             return Err(format!("host {name} {problem}"));
         }
-        let eligible = self.hosts.values().filter(|observation| observation.is_eligible());
+        let eligible =
+            self.hosts.values().filter(|observation| observation.is_eligible(size_bytes));
         match eligible.take(REPLICA_COUNT).count() {
             REPLICA_COUNT => Ok(()),
             count => Err(format!(
@@ -211,16 +224,21 @@ impl Survey {
     pub fn choose_hosts(
         &mut self,
         pinned: &[String],
+        size_bytes: u64,
         rng: &mut fastrand::Rng,
     ) -> Result<Vec<NodeId>, String> {
-        self.check_placement(pinned)?;
+        self.check_placement(pinned, size_bytes)?;
         let mut nodes: Vec<_> = pinned.iter().map(|name| NodeId::from_name(name)).collect();
         while nodes.len() < REPLICA_COUNT {
-            nodes.push(self.choose_next_host(&nodes, &[], rng).ok_or("too few hosts qualify")?);
+            nodes.push(
+                self.choose_next_host(&nodes, &[], size_bytes, rng)
+                    .ok_or("too few hosts qualify")?,
+            );
         }
         for node in &nodes {
             self.hosts.entry(*node).and_modify(|observation| {
-                observation.replica_count += 1;
+                observation.load.provisioned_bytes =
+                    observation.load.provisioned_bytes.saturating_add(size_bytes);
                 observation.has_new_replica = true;
             });
         }
@@ -232,21 +250,22 @@ impl Survey {
         &self,
         nodes: &[NodeId],
         excluded: &[NodeId],
+        size_bytes: u64,
         rng: &mut fastrand::Rng,
     ) -> Option<NodeId> {
         let eligible = self.hosts.iter().filter(|(node, observation)| {
-            observation.is_eligible() && !nodes.contains(node) && !excluded.contains(node)
+            observation.is_eligible(size_bytes) && !nodes.contains(node) && !excluded.contains(node)
         });
+        let has_alternative = eligible.clone().any(|(_, it)| it.refused_at.is_none());
+        let eligible = eligible.filter(|(_, it)| !has_alternative || it.refused_at.is_none());
         let candidates = Vec::from_iter(eligible.map(|(&node, observation)| PlacementCandidate {
             node,
             rack: &observation.host.rack,
-            weight: observation.get_weight(),
+            load: observation.load,
         }));
         let observations = nodes.iter().filter_map(|node| self.hosts.get(node));
         let racks = Vec::from_iter(observations.map(|it| it.host.rack.as_str()));
-        // The better of two random choices balances far more evenly than one.
-        let choices = (0..2).filter_map(|_| choose_host(&candidates, &racks, rng));
-        choices.max_by_key(|node| self.hosts[node].get_weight())
+        choose_host(&candidates, &racks, size_bytes, COORDINATED_SAMPLE_COUNT, rng)
     }
 
     fn record_answer(&mut self, node: NodeId, status: Option<Box<HostStatus>>, now: Duration) {
@@ -269,15 +288,18 @@ impl Survey {
                 observation.pending_volumes.get(&replica.volume).copied().unwrap_or(now),
             )
         });
-        let min_replica_count =
-            if observation.has_new_replica { observation.replica_count } else { 0 };
+        let mut load = status.get_load();
+        if observation.has_new_replica {
+            load.provisioned_bytes = load.provisioned_bytes.max(observation.load.provisioned_bytes);
+        }
         *observation = Observation {
             pending_volumes: pending_volumes.collect(),
             reachability: Reachability::Reachable,
             has_answered: observation.has_answered || status.has_all_disks(),
             is_being_asked: false,
-            free_bytes: status.get_usable_bytes(),
-            replica_count: min_replica_count.max(status.replicas.len() as u64),
+            load,
+            max_available_bytes: status.list_loads().map(|it| it.available_bytes).fold(0, u64::max),
+            refused_at: observation.refused_at.filter(|at| now < *at + REFUSAL_TIMEOUT),
             has_new_replica: false,
             is_draining: observation.is_draining,
             host: status.host,
@@ -364,8 +386,9 @@ impl Surveyor {
                 reachability: Reachability::Unknown,
                 has_answered: false,
                 is_being_asked: false,
-                free_bytes: 0,
-                replica_count: 0,
+                load: DiskLoad::default(),
+                max_available_bytes: 0,
+                refused_at: None,
                 has_new_replica: false,
                 pending_volumes: BTreeMap::new(),
             });

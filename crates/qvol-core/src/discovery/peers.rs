@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use crate::{Heartbeat, NodeId, timing::IDLE_LEASE_INTERVAL};
+use crate::{DiskLoad, Heartbeat, NodeId, timing::IDLE_LEASE_INTERVAL};
 
 /// Heartbeats come once a second, or every two seconds from an idle host.
 const DOWN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -14,7 +14,7 @@ const DOWN_TIMEOUT: Duration = Duration::from_secs(4);
 struct Peer {
     /// The host is down after this time, unless a heartbeat comes.
     deadline: Duration,
-    free_bytes: Option<u64>,
+    load: Option<DiskLoad>,
     /// The last heartbeat to the host had [`Heartbeat::may_skip_next`], and none was skipped since.
     may_skip_heartbeat: bool,
 }
@@ -33,7 +33,7 @@ impl Peers {
         for node in nodes {
             self.peers.entry(*node).or_insert(Peer {
                 deadline: now + DOWN_TIMEOUT,
-                free_bytes: None,
+                load: None,
                 may_skip_heartbeat: false,
             });
         }
@@ -46,7 +46,7 @@ impl Peers {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.deadline =
                 now + DOWN_TIMEOUT + IDLE_LEASE_INTERVAL * heartbeat.may_skip_next.into();
-            peer.free_bytes = Some(heartbeat.free_bytes);
+            peer.load = Some(heartbeat.load);
         }
     }
 
@@ -75,13 +75,19 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| now > peer.deadline)
     }
 
-    pub fn get_free_bytes(&self, node: NodeId) -> Option<u64> {
-        self.peers.get(&node)?.free_bytes
+    pub fn get_load(&self, node: NodeId) -> Option<DiskLoad> {
+        self.peers.get(&node)?.load
     }
 
-    pub fn get_mean_free_bytes(&self) -> u64 {
-        let known: Vec<u64> = self.peers.values().filter_map(|peer| peer.free_bytes).collect();
-        known.iter().map(|free_bytes| free_bytes / known.len() as u64).sum()
+    /// Returns the load to assume for a host that is no peer. It may have room even if no peer has.
+    pub fn estimate_load(&self) -> DiskLoad {
+        let known = Vec::from_iter(self.peers.values().filter_map(|peer| peer.load));
+        let count = known.len().max(1) as u64;
+        let sum: DiskLoad = known.into_iter().sum();
+        DiskLoad {
+            available_bytes: (sum.available_bytes / count).max(1 << 30),
+            provisioned_bytes: sum.provisioned_bytes / count,
+        }
     }
 
     /// Whether absence starts no replacement. Hosts do not all return at once, so the last of them

@@ -179,8 +179,12 @@ impl Gateway {
                 if let HostCall::TombstoneVolume(volume) = call {
                     self.controllers.remove(&volume);
                 }
-                let caller =
-                    Caller { endpoint: from, token, allocating_volume: None, excluded_slot: None };
+                let caller = Caller {
+                    endpoint: from,
+                    token,
+                    allocating_volume: None,
+                    slots: crate::SlotFilter::Any,
+                };
                 self.shard_calls.forward_call(&mut self.context, &self.shards, caller, &call);
                 None
             }

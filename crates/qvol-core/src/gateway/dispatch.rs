@@ -106,13 +106,9 @@ impl Gateway {
                 self.enqueue_store_query(NameQuery { from, name, token })
             }
 
-            Message::AllocateReplica { volume, token, required_bytes, excluded_slot } => {
-                let caller = Caller {
-                    endpoint: sender,
-                    token,
-                    allocating_volume: Some(volume),
-                    excluded_slot,
-                };
+            Message::AllocateReplica { volume, token, required_bytes, slots } => {
+                let caller =
+                    Caller { endpoint: sender, token, allocating_volume: Some(volume), slots };
                 let call = HostCall::CreateReplica { volume, required_bytes };
                 self.shard_calls.forward_call(context, &self.shards, caller, &call);
             }

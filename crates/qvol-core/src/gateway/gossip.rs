@@ -119,7 +119,7 @@ impl Gateway {
             introduction: context.directory.get_own_host().filter(|_| !is_known).cloned(),
             host_digest: context.directory.get_host_digest(),
             is_to_peer: context.peers.contains(node),
-            free_bytes: usable_disks.iter().map(|(_, space, _)| space.free_bytes).sum(),
+            load: usable_disks.iter().map(|(_, load, _)| *load).sum(),
         };
         context.peers.record_sent_heartbeat(node, may_skip_next);
         context.send(node, Message::Heartbeat(Box::new(heartbeat)));
@@ -131,7 +131,7 @@ impl Gateway {
             return;
         }
         self.send_heartbeat(node);
-        if !self.is_host() || self.context.peers.get_free_bytes(node).is_none() {
+        if !self.is_host() || self.context.peers.get_load(node).is_none() {
             self.pull_catalog(node);
         }
     }

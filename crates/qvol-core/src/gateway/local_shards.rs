@@ -33,6 +33,11 @@ struct ShardView {
 }
 
 impl ShardView {
+    fn sum_provisioned_bytes(&self) -> u64 {
+        let configs = self.list_summaries().filter_map(|it| it.status.config.as_ref());
+        configs.map(|config| config.size_bytes).fold(0, u64::saturating_add)
+    }
+
     /// A shard that hangs cannot publish that its leases have expired.
     fn is_running(&self, context: &Context) -> bool {
         context.get_elapsed(self.updated_at) < context.settings.failure_timeout
@@ -223,11 +228,19 @@ impl LocalShards {
     }
 
     /// Returns the disks that admit a replica if it fits, each with its space and its replica count.
-    pub fn list_usable_disks(&self, context: &Context) -> Vec<(Slot, crate::DiskSpace, usize)> {
+    pub fn list_usable_disks(&self, context: &Context) -> Vec<(Slot, crate::DiskLoad, usize)> {
         let states = self.list_states(context);
         let usable = (self.list_views())
             .filter(|(slot, _)| states[slot] == ShardState::Running && self.is_active(*slot));
-        usable.map(|(slot, view)| (slot, view.disk.space, view.replicas.len())).collect()
+        usable
+            .map(|(slot, view)| {
+                (
+                    slot,
+                    crate::DiskLoad::new(view.disk.space, view.sum_provisioned_bytes()),
+                    view.replicas.len(),
+                )
+            })
+            .collect()
     }
 
     pub fn list_disk_statuses(&self) -> BTreeMap<Slot, DiskStatus> {
@@ -245,6 +258,8 @@ impl LocalShards {
                 marker,
                 is_pinned,
                 replica_count: list_replicas().filter(|it| it.config.is_some()).count(),
+                provisioned_bytes: view.sum_provisioned_bytes(),
+                allocated_bytes: list_replicas().map(|it| it.allocated_bytes).sum(),
                 copied_replica_count: list_replicas()
                     .filter(|it| it.condition == ReplicaCondition::Copied)
                     .count(),

@@ -7,8 +7,8 @@ use std::{
 
 use super::local_shards::LocalShards;
 use crate::{
-    CallError, CallResult, Endpoint, HostCall, Message, Reply, Slot, VolumeId, context::Context,
-    timing::RETRANSMIT_INTERVAL,
+    CallError, CallResult, Endpoint, HostCall, Message, Reply, Slot, SlotFilter, VolumeId,
+    context::Context, timing::RETRANSMIT_INTERVAL,
 };
 
 /// Further calls are dropped, and their callers repeat them.
@@ -24,8 +24,8 @@ pub(super) struct Caller {
     pub token: u64,
     /// Set if the call is a [`Message::AllocateReplica`] for this volume.
     pub allocating_volume: Option<VolumeId>,
-    /// The disk that must not get that replica.
-    pub excluded_slot: Option<Slot>,
+    /// The disks that may get that replica.
+    pub slots: SlotFilter,
 }
 
 impl Caller {
@@ -73,12 +73,11 @@ impl ShardCalls {
                 let recent = self.by_token.values().rev().take(MAX_COUNTED_CALL_COUNT);
                 recent.filter(|it| it.unanswered.contains(&slot)).count()
             };
-            let unanswered =
-                match choose_slots(context, shards, call, caller.excluded_slot, count_calls) {
-                    Ok(slots) if slots.is_empty() || self.tokens.len() >= MAX_CALL_COUNT => return,
-                    Ok(slots) => slots,
-                    Err(error) => return caller.send_result(context, Err(error)),
-                };
+            let unanswered = match choose_slots(context, shards, call, caller.slots, count_calls) {
+                Ok(slots) if slots.is_empty() || self.tokens.len() >= MAX_CALL_COUNT => return,
+                Ok(slots) => slots,
+                Err(error) => return caller.send_result(context, Err(error)),
+            };
             let token = context.allocate_token();
             self.tokens.insert(caller, token);
             let repeated_at = context.now;
@@ -126,7 +125,7 @@ fn choose_slots(
     context: &Context,
     shards: &LocalShards,
     call: &HostCall,
-    excluded_slot: Option<Slot>,
+    filter: SlotFilter,
     count_calls: impl Fn(Slot) -> usize,
 ) -> Result<BTreeSet<Slot>, CallError> {
     let refuse = |reason| {
@@ -140,7 +139,7 @@ fn choose_slots(
         |volume| shards.find_slots(|it| it.status.volume == volume && it.status.config.is_none());
     let slots = match call {
         HostCall::CreateReplica { volume, required_bytes } => {
-            let is_allowed = |slot| shards.is_active(slot) && Some(slot) != excluded_slot;
+            let is_allowed = |slot| shards.is_active(slot) && filter.allows_slot(slot);
             if !shards.list_slots().any(is_allowed) {
                 return refuse("has no other disk that admits a replica");
             }
@@ -151,12 +150,11 @@ fn choose_slots(
             if pending.is_empty() && (context.is_stopping || is_draining) {
                 return refuse("is draining or stopping");
             }
-            let best = disks.into_iter().max_by_key(|(slot, space, replica_count)| {
-                let has_room = !space.is_full
-                    && space.free_bytes.saturating_sub(space.reserve_bytes) > *required_bytes;
+            let best = disks.into_iter().max_by_key(|(slot, load, replica_count)| {
+                let has_room = load.available_bytes >= (*required_bytes).max(1);
                 // Volumes are thin, so the replicas already there will claim their share.
                 let share_count = replica_count + count_calls(*slot) + 1;
-                (has_room, pending.contains(slot), space.free_bytes / share_count as u64)
+                (has_room, pending.contains(slot), load.available_bytes / share_count as u64)
             });
             return Ok(best.map(|(slot, ..)| slot).into_iter().collect());
         }

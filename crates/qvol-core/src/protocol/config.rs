@@ -121,6 +121,9 @@ pub struct VolumeConfig {
     pub last_command: Option<crate::CommandRecord>,
     #[serde(default, skip_serializing_if = "SnapshotState::is_initial")]
     pub snapshots: SnapshotState,
+    /// The members whose host an operator chose. The rebalancer moves them only off a disk that fills.
+    #[serde(default)]
+    pub pinned_replicas: Vec<ReplicaId>,
     /// A member may have data of an earlier release left to import, so an absent one blocks a snapshot.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_have_imports: bool,

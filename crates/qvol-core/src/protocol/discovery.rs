@@ -13,7 +13,7 @@ pub struct Heartbeat {
     /// Present until each of `disks` is checked, which shows that the receiver has had a heartbeat.
     pub introduction: Option<HostInfo>,
     pub host_digest: u64,
-    pub free_bytes: u64,
+    pub load: crate::DiskLoad,
     /// The sender shares a volume with the receiver, and takes it for down without its heartbeats.
     pub is_to_peer: bool,
     /// The sender is overloaded, and may leave out its next heartbeat.

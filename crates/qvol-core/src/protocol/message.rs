@@ -71,9 +71,7 @@ pub enum Message {
 
     /// A controller asks for a pending replica, to add it as a learner.
     AllocateReplica {
-        /// The disk of the voter that the replica replaces, if that is on the receiving host.
-        #[serde(default)]
-        excluded_slot: Option<crate::Slot>,
+        slots: crate::SlotFilter,
         volume: VolumeId,
         token: u64,
         required_bytes: u64,

@@ -3,23 +3,16 @@
 use std::time::Duration;
 
 use super::{acceptor::Replica, context::Context, disk::Disk, replicas::Replicas};
-use crate::{DiskSpace, ReplicaCondition, ReplicaId, Storage, VolumeConfig, VolumeId};
+use crate::{ReplicaCondition, ReplicaId, Storage, VolumeConfig, VolumeId};
 
 /// A pending replica keeps its space for this long. Its controller needs at most 3 s.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// What a new replica leaves free above the reserve, for its own metadata and for other volumes' growth.
-fn get_headroom_bytes(space: DiskSpace) -> u64 {
-    space.reserve_bytes.max(space.capacity_bytes / 100)
-}
 
 impl Replica {
     /// Whether the replica takes no more data. A learner stops before the guests' writes would fail.
     pub fn is_out_of_space(&self, disk: &Disk<impl Storage>) -> bool {
         let space = disk.storage.get_space();
-        space.is_full
-            || (self.is_learner()
-                && space.free_bytes < space.reserve_bytes + get_headroom_bytes(space) / 2)
+        space.is_full || (self.is_learner() && space.free_bytes < space.get_copy_floor_bytes())
     }
 
     fn get_uncopied_bytes(&self, context: &Context, disk: &Disk<impl Storage>) -> u64 {
@@ -46,7 +39,7 @@ impl Replicas {
         let space = disk.storage.get_space();
         let others = self.values().filter(|replica| replica.record.volume != volume);
         let needed = others.map(|replica| replica.get_uncopied_bytes(context, disk));
-        let needed = needed.chain([space.reserve_bytes, get_headroom_bytes(space)]);
+        let needed = needed.chain([space.get_admission_floor_bytes()]);
         needed.fold(required_bytes, u64::saturating_add).saturating_sub(space.free_bytes)
     }
 

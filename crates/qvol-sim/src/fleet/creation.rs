@@ -86,11 +86,15 @@ impl Fleet {
             let sample = (0..CANDIDATE_COUNT).map(|_| self.rng.usize(..self.hosts.len()));
             let candidates = sample.filter(|host| !chosen.contains(host)).map(|host| {
                 let host = &self.hosts[host];
-                PlacementCandidate { node: host.id, rack: &host.info.rack, weight: 1 }
+                PlacementCandidate {
+                    node: host.id,
+                    rack: &host.info.rack,
+                    load: Default::default(),
+                }
             });
             let candidates = Vec::from_iter(candidates);
             let racks = Vec::from_iter(chosen.iter().map(|host| &*self.hosts[*host].info.rack));
-            let node = choose_host(&candidates, &racks, &mut self.rng);
+            let node = choose_host(&candidates, &racks, 1, 1, &mut self.rng);
             chosen.extend(node.map(|node| self.host_indexes[&node]));
         }
         chosen

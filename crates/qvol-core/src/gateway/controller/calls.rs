@@ -3,8 +3,12 @@
 use std::time::Duration;
 
 use super::{
-    commands::PendingCommand, confirmations::Confirmations, membership::Membership,
-    replication::Replication, sessions::Sessions, writer_role::WriterRole,
+    commands::PendingCommand,
+    confirmations::Confirmations,
+    membership::{Membership, MoveRequest},
+    replication::Replication,
+    sessions::Sessions,
+    writer_role::WriterRole,
 };
 use crate::{
     CallError, CallResult, IoError, IoReply, Message, NodeId, Reply, VolumeCall, VolumeStatus,
@@ -118,7 +122,12 @@ impl PendingCall {
             VolumeCall::GetStatus => Ok(true),
             VolumeCall::Resize { size_bytes } => advance_resize(context, replication, size_bytes),
             VolumeCall::Move { from, to } => {
-                membership.advance_move(context, replication, from, to, is_first)
+                let request = MoveRequest { from, to, slot: None, is_pinned: true };
+                membership.advance_move(context, replication, request, is_first)
+            }
+            VolumeCall::Relocate { from, to, slot } => {
+                let request = MoveRequest { from, to, slot, is_pinned: false };
+                membership.advance_move(context, replication, request, is_first)
             }
             VolumeCall::AbortMove => Ok(membership.advance_abort(context, replication)),
             VolumeCall::ReconnectGuest(ref name) => {

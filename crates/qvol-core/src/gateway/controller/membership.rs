@@ -7,8 +7,9 @@ use super::{
     replication::{Follower, Group, Replication},
 };
 use crate::{
-    CallError, DiskMode, Member, Message, NodeId, PlacementCandidate, REPLICA_COUNT, ReplicaId,
-    ReplicaRequest, RetainedReplica, VolumeConfig, choose_host,
+    CallError, DiskLoad, DiskMode, INDEPENDENT_SAMPLE_COUNT, Member, Message, NodeId,
+    PlacementCandidate, REPLICA_COUNT, ReplicaId, ReplicaRequest, RetainedReplica, Slot,
+    SlotFilter, VolumeConfig, choose_host,
     context::Context,
     flow::Backoff,
     protocol::{
@@ -27,13 +28,23 @@ const MAX_LEARNER_ABSENCE: Duration = Duration::from_secs(60);
 /// Keeps a config small. A change that would have to retain one more waits.
 const MAX_RETAINED_COUNT: usize = 16;
 
+#[derive(Clone, Copy)]
+pub(super) struct MoveRequest {
+    pub from: NodeId,
+    pub to: Option<NodeId>,
+    /// A disk of `to`.
+    pub slot: Option<Slot>,
+    /// Adds the new replica to [`VolumeConfig::pinned_replicas`].
+    pub is_pinned: bool,
+}
+
 /// A request to a host for a pending replica.
 #[derive(Clone, Debug, Hash)]
 struct Allocation {
     node: NodeId,
     outgoing_voter: Option<ReplicaId>,
-    /// The outgoing voter's disk, if that is on `node` and must not get the new replica.
-    excluded_slot: Option<crate::Slot>,
+    slots: SlotFilter,
+    is_pinned: bool,
     /// Ends the description of the event. `None` for a requested move.
     cause: Option<String>,
     token: u64,
@@ -439,6 +450,7 @@ impl Membership {
                     node,
                     outgoing,
                     Some(cause.unwrap_or_default()),
+                    None,
                 )
             }
             None => {
@@ -484,7 +496,7 @@ impl Membership {
                 && has_other_disk(context, member)
                 && !context.peers.is_down(member.node, context.now)
         });
-        let mean_free_bytes = context.peers.get_mean_free_bytes().max(1 << 30);
+        let estimated_load = context.peers.estimate_load();
         let mut candidates: Vec<PlacementCandidate<'_>> = hosts
             .iter()
             .filter(|(node, _)| {
@@ -496,21 +508,22 @@ impl Membership {
                     && !self.refusals.iter().any(|(refuser, _)| refuser == *node)
             })
             .filter_map(|(node, host)| {
-                let weight = match outgoing {
+                let load = match outgoing {
                     // A host that lost its replica gets the new one only if there is no better.
                     Some(member) if member.node == *node && !is_other_disk_usable => {
-                        is_outgoing_lost.then_some(1)?
+                        is_outgoing_lost.then_some(DiskLoad::default())?
                     }
-                    _ => context.peers.get_free_bytes(*node).unwrap_or(mean_free_bytes),
+                    _ => context.peers.get_load(*node).unwrap_or(estimated_load),
                 };
-                Some(PlacementCandidate { node: *node, rack: &host.rack, weight })
+                Some(PlacementCandidate { node: *node, rack: &host.rack, load })
             })
             .collect();
         // Each dead host costs a timeout, so a further attempt keeps the order of the last.
         let get_rank = |node| self.silent_hosts.iter().position(|silent| *silent == node);
         let first_rank = candidates.iter().map(|it| get_rank(it.node)).min()?;
         candidates.retain(|it| get_rank(it.node) == first_rank);
-        choose_host(&candidates, &racks, &mut context.rng)
+        let size_bytes = group.get_config().size_bytes;
+        choose_host(&candidates, &racks, size_bytes, INDEPENDENT_SAMPLE_COUNT, &mut context.rng)
     }
 
     fn start_allocation(
@@ -520,12 +533,16 @@ impl Membership {
         node: NodeId,
         outgoing: Option<Member>,
         cause: Option<String>,
+        request: Option<MoveRequest>,
     ) {
         // The disk of a lost replica works, and may be the only one with room.
         let is_lost =
             |it: &Member| replication.get_group().find_follower(*it).is_some_and(Follower::is_lost);
+        let excluded = outgoing.filter(|it| it.node == node && !is_lost(it));
+        let required = request.and_then(|request| request.slot).map(SlotFilter::Only);
         self.allocation = Some(Allocation {
-            excluded_slot: outgoing.filter(|it| it.node == node && !is_lost(it)).map(|it| it.slot),
+            slots: required.or(excluded.map(|it| SlotFilter::Except(it.slot))).unwrap_or_default(),
+            is_pinned: request.is_some_and(|request| request.is_pinned),
             cause,
             node,
             outgoing_voter: outgoing.map(|member| member.replica),
@@ -543,7 +560,7 @@ impl Membership {
         let (node, outgoing_voter) = (allocation.node, allocation.outgoing_voter);
         let host = context.directory.get_host_name(node);
         if let Some(member) = allocation.member {
-            let cause = allocation.cause.take();
+            let (cause, is_pinned) = (allocation.cause.take(), allocation.is_pinned);
             let description =
                 format!("added a learner on {host}{}", cause.as_deref().unwrap_or_default());
             self.allocation = None;
@@ -551,6 +568,10 @@ impl Membership {
             context.counters.replacements_started += 1;
             replication.propose_config(context, Some(description), |config| {
                 config.learners.push(member);
+                config
+                    .pinned_replicas
+                    .retain(|id| config.voters.iter().any(|it| it.replica == *id));
+                config.pinned_replicas.extend(is_pinned.then_some(member.replica));
                 config.outgoing_voter = outgoing_voter;
                 config.is_automatic_replacement = cause.is_some();
             });
@@ -566,7 +587,7 @@ impl Membership {
                 Message::AllocateReplica {
                     volume: group.get_config().volume,
                     token: allocation.token,
-                    excluded_slot: allocation.excluded_slot,
+                    slots: allocation.slots,
                     required_bytes,
                 },
             );
@@ -599,10 +620,10 @@ impl Membership {
         &mut self,
         context: &mut Context,
         replication: &mut Replication,
-        from: NodeId,
-        to: Option<NodeId>,
+        request: MoveRequest,
         is_first: bool,
     ) -> Result<bool, CallError> {
+        let MoveRequest { from, to, .. } = request;
         let group = replication.get_group();
         let config = group.get_config();
         let Some(outgoing) = config.voters.iter().find(|member| member.node == from).copied()
@@ -644,7 +665,7 @@ impl Membership {
                 .map_or("every other host is down, draining or a member", |(_, reason)| reason);
             return Err(CallError::Refused(format!("no host admits the new replica: {reason}")));
         };
-        self.start_allocation(context, replication, node, Some(outgoing), None);
+        self.start_allocation(context, replication, node, Some(outgoing), None, Some(request));
         Ok(false)
     }
 

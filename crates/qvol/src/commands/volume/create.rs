@@ -10,6 +10,9 @@ pub struct CreateArgs {
     /// Such as 10GiB or 10G. Space is allocated as it is written
     #[arg(long, value_parser = super::parse_volume_size)]
     size: u64,
+    /// Accept a size above both 256 GiB and ten times the largest disk
+    #[arg(long)]
+    allow_oversize: bool,
     /// Put a replica on each of these hosts, and place the others by rack and free space
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     nodes: Vec<String>,
@@ -59,6 +62,7 @@ impl CreateArgs {
             outcomes.extend(client.create_volumes(&CreateRequest {
                 names: batch.to_vec(),
                 size_bytes: self.size,
+                allow_oversize: self.allow_oversize,
                 nodes: self.nodes.clone(),
             })?);
             bar.inc(batch.len() as u64);

@@ -4,6 +4,7 @@ mod create;
 mod delete;
 mod disk_options;
 mod limits;
+mod list;
 mod moving;
 mod recover;
 mod resize;
@@ -44,7 +45,7 @@ enum VolumeCommand {
     /// Create volumes, and return when they are writable
     Create(create::CreateArgs),
     /// List the volumes, from the nodes' own reports
-    List,
+    List(list::ListArgs),
     /// Show a volume's state, limits, load, replicas, and recent epochs and membership changes
     Show(SelectorArgs),
     /// Print a volume's NBD URI, QEMU options or libvirt XML
@@ -74,9 +75,7 @@ impl VolumeArgs {
         let (client, output) = (connect_client(config)?, self.output);
         match self.command {
             VolumeCommand::Create(arguments) => arguments.run(&client, output),
-            VolumeCommand::List => {
-                output.print_report(&client.list_volumes()?, |volumes| show::format_list(volumes))
-            }
+            VolumeCommand::List(arguments) => arguments.run(&client, output),
             VolumeCommand::Show(volume) => {
                 let report = client.get_selected_volume(&volume.to_selector())?;
                 output.print_report(&report, show::format_volume)

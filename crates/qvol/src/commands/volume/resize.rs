@@ -3,7 +3,7 @@
 use std::{process::Command, thread, time::Duration};
 
 use anyhow::{Context, ensure};
-use qvol_admin::{Client, GuestExport};
+use qvol_admin::{Client, GuestExport, ResizeRequest};
 use qvol_core::VolumeSelector;
 
 use super::{SelectorArgs, parse_volume_size, print_change};
@@ -20,6 +20,9 @@ pub struct ResizeArgs {
     /// The new size, such as 20GiB or 20G
     #[arg(long, value_parser = parse_volume_size)]
     size: u64,
+    /// Accept a size above both 256 GiB and ten times the largest disk
+    #[arg(long)]
+    allow_oversize: bool,
     /// Also grow the disk of this running libvirt domain, through `virsh`
     #[arg(long, value_name = "DOMAIN")]
     domain: Option<String>,
@@ -38,7 +41,8 @@ impl ResizeArgs {
         let selector = client.pin_volume(&self.volume.to_selector())?;
         let disk = self.domain.as_deref().map(|domain| GuestDisk::find(domain, &selector));
         let disk = disk.transpose().context("nothing was changed")?;
-        client.resize_volume(&selector, self.size)?;
+        let request = ResizeRequest { size_bytes: self.size, allow_oversize: self.allow_oversize };
+        client.resize_volume(&selector, request)?;
         if let Some(disk) = disk {
             disk.grow(client, self.size).context(
                 "the volume has grown, but its guest's disk has not; repeat the command",

@@ -23,13 +23,17 @@ pub fn format_list(volumes: &[VolumeReport]) -> String {
                 volume.name.clone()
             },
             format_volume_size(volume),
+            format_optional(
+                volume.replicas.iter().filter_map(|it| it.allocated_bytes).max(),
+                format_size,
+            ),
             format_variant(volume.state),
             format_optional(volume.controller.as_ref(), String::clone),
             format_optional(volume.writer.as_ref(), String::clone),
             replicas.join(", "),
         ]
     });
-    format_table(["NAME", "SIZE", "STATE", "CONTROLLER", "WRITER", "REPLICAS"], rows)
+    format_table(["NAME", "SIZE", "USED", "STATE", "CONTROLLER", "WRITER", "REPLICAS"], rows)
 }
 
 fn format_volume_size(volume: &VolumeReport) -> String {

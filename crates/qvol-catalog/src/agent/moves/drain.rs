@@ -16,7 +16,7 @@ use qvol_core::{
     VolumeId, VolumeLocation,
 };
 
-use super::{
+use crate::agent::{
     context::Context,
     intent::{record_error, reload_intent, remove_intent, replace_intent},
     io::Failure,
@@ -29,7 +29,7 @@ const MAX_SURVEY_AGE: Duration = Duration::from_secs(10);
 const MOVE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Refuses an unknown host, and a drain that leaves too few hosts for the volumes.
-pub(super) fn check_drain_change(
+pub(in crate::agent) fn check_drain_change(
     catalog: &CatalogCopy,
     host: &str,
     is_draining: bool,
@@ -54,7 +54,7 @@ fn has_listed_volume(catalog: &CatalogCopy, node: NodeId) -> bool {
     catalog.volumes.values().any(|location| location.nodes.contains(&node))
 }
 
-pub(super) async fn run_drain_step(
+pub(in crate::agent) async fn run_drain_step(
     context: &Rc<Context>,
     intent: &Intent,
     host: &str,
@@ -144,7 +144,7 @@ fn describe_kept_replica(status: &HostStatus) -> Option<String> {
 
 /// Returns the volumes, other than deleted ones, of which the stored report of `host` lists a
 /// diverged replica. Nothing else shows such a replica while its host is down.
-pub(super) async fn list_diverged_volumes(
+pub(in crate::agent) async fn list_diverged_volumes(
     context: &Context,
     host: &str,
 ) -> Result<Vec<String>, StoreError> {
@@ -225,7 +225,8 @@ async fn move_volume(
         }
         current?;
         has_started = true;
-        let result = context.io.call_volume(location, VolumeCall::Move { from, to }).await;
+        let result =
+            context.io.call_volume(location, VolumeCall::Relocate { from, to, slot: None }).await;
         // A controller needs a timeout to rule out each dead host, and may prefer a dead rack.
         let needs_target = matches!(
             (&result, to.take()),
@@ -277,6 +278,7 @@ async fn choose_target(
     context.surveyor.state.borrow().choose_next_host(
         &staying,
         excluded,
+        status.config.size_bytes,
         &mut context.io.rng.borrow_mut(),
     )
 }
@@ -289,7 +291,7 @@ async fn abort_move(context: &Context, location: &VolumeLocation, node: NodeId) 
 }
 
 /// Records a drain for each host that is draining and still holds volumes, but has no intent.
-pub(super) async fn restore_drain_intents(
+pub(in crate::agent) async fn restore_drain_intents(
     context: &Rc<Context>,
     intents: &[Intent],
 ) -> Result<(), Failure> {

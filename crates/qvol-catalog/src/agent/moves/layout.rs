@@ -1,0 +1,160 @@
+//! The planner's input: the disks and volumes, as the hosts report them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qvol_core::{
+    CatalogCopy, DiskMode, DiskStatus, HostStatus, Member, MemberState, NodeId, REPLICA_COUNT,
+    Slot, VolumeId, VolumeState, VolumeStatus,
+};
+
+pub type DiskId = (NodeId, Slot);
+
+/// Fill levels are in millionths.
+pub(super) const FILL_PERCENT: u64 = 10_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DiskLayout {
+    /// What replicas take or can take. It leaves out the WAL, the reserve and other programs' files.
+    pub capacity_bytes: u64,
+    /// What the replicas will take once the moves in progress have ended.
+    pub used_bytes: u64,
+    pub provisioned_bytes: u64,
+    /// The disk admits no replica that takes `used_bytes` beyond this.
+    pub max_used_bytes: u64,
+}
+
+impl DiskLayout {
+    pub(super) fn new(disk: &DiskStatus) -> Self {
+        let total_bytes = disk.allocated_bytes.saturating_add(disk.space.free_bytes);
+        Self {
+            capacity_bytes: total_bytes
+                .saturating_sub(disk.space.reserve_bytes)
+                .max(disk.allocated_bytes),
+            used_bytes: disk.allocated_bytes,
+            provisioned_bytes: disk.provisioned_bytes,
+            max_used_bytes: total_bytes.saturating_sub(disk.space.get_admission_floor_bytes()),
+        }
+    }
+
+    pub(super) fn get_fill(&self) -> u64 {
+        self.compute_fill(self.used_bytes)
+    }
+
+    pub(super) fn compute_fill(&self, used_bytes: u64) -> u64 {
+        let fill = u128::from(used_bytes) * u128::from(100 * FILL_PERCENT)
+            / u128::from(self.capacity_bytes.max(1));
+        fill.min(u32::MAX.into()) as u64
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaLayout {
+    pub disk: DiskId,
+    /// An operator chose its host.
+    pub is_pinned: bool,
+    /// A client on its host reads from it.
+    pub is_local: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VolumeLayout {
+    pub size_bytes: u64,
+    /// What one complete replica takes.
+    pub used_bytes: u64,
+    /// The voters, once the change in progress has ended.
+    pub replicas: Vec<ReplicaLayout>,
+    /// False unless every voter is reachable, and complete or full. A change in progress counts as ended.
+    pub is_movable: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Layout {
+    /// Of every host that has a rack label.
+    pub racks: BTreeMap<NodeId, String>,
+    /// The disks that run, and that do not drain.
+    pub disks: BTreeMap<DiskId, DiskLayout>,
+    pub volumes: BTreeMap<VolumeId, VolumeLayout>,
+    /// The outgoing voter's disk and the incoming one's, for each change of members in progress.
+    pub changes: BTreeMap<VolumeId, (Option<DiskId>, DiskId)>,
+}
+
+fn get_disk_id(member: &Member) -> DiskId {
+    (member.node, member.slot)
+}
+
+/// Keeps little of each status, so that a survey need not hold them all.
+#[derive(Default)]
+pub struct LayoutBuilder {
+    disks: BTreeMap<DiskId, DiskLayout>,
+    statuses: BTreeMap<VolumeId, VolumeStatus>,
+    allocated_bytes: BTreeMap<(VolumeId, qvol_core::ReplicaId), u64>,
+    importing_volumes: BTreeSet<VolumeId>,
+}
+
+impl LayoutBuilder {
+    pub fn add_host(&mut self, status: &HostStatus) {
+        for slot in status.list_running_slots() {
+            let disk = status.disks.get(&slot).filter(|it| it.info.mode == DiskMode::Active);
+            self.disks.extend(disk.map(|it| ((status.host.get_id(), slot), DiskLayout::new(it))));
+        }
+        for replica in &status.replicas {
+            self.allocated_bytes.insert((replica.volume, replica.replica), replica.allocated_bytes);
+            self.importing_volumes.extend(replica.import.map(|_| replica.volume));
+        }
+        for volume in &status.volumes {
+            let known = self.statuses.get(&volume.config.volume);
+            if known.is_none_or(|known| known.config.version < volume.config.version) {
+                self.statuses.insert(volume.config.volume, volume.clone());
+            }
+        }
+    }
+
+    pub fn build_layout(mut self, catalog: &CatalogCopy) -> Layout {
+        self.disks.retain(|(node, _), _| !catalog.policy.is_draining(*node));
+        let labelled = catalog.hosts.iter().filter(|(_, host)| !host.rack.is_empty());
+        let racks = labelled.map(|(node, host)| (*node, host.rack.clone())).collect();
+        let mut layout = Layout { racks, disks: self.disks, ..Layout::default() };
+        for (volume, status) in &self.statuses {
+            let config = &status.config;
+            let get_allocated_bytes = |member: &Member| {
+                self.allocated_bytes.get(&(*volume, member.replica)).copied().unwrap_or_default()
+            };
+            let used_bytes = config.voters.iter().map(get_allocated_bytes).fold(0, u64::max);
+            let mut voters = config.voters.clone();
+            if let Some(incoming) = config.get_members().find(|it| !config.voters.contains(it)) {
+                let outgoing =
+                    voters.extract_if(.., |it| Some(it.replica) == config.outgoing_voter).next();
+                if let Some(outgoing) = &outgoing {
+                    layout.disks.entry(get_disk_id(outgoing)).and_modify(|disk| {
+                        disk.used_bytes =
+                            disk.used_bytes.saturating_sub(get_allocated_bytes(outgoing));
+                    });
+                }
+                layout.disks.entry(get_disk_id(&incoming)).and_modify(|disk| {
+                    disk.used_bytes += used_bytes.saturating_sub(get_allocated_bytes(&incoming));
+                });
+                let change = (outgoing.as_ref().map(get_disk_id), get_disk_id(&incoming));
+                layout.changes.insert(*volume, change);
+                voters.push(incoming);
+            }
+            let is_movable = voters.len() == REPLICA_COUNT
+                && status.state != VolumeState::Unavailable
+                && !config.is_deleted
+                && !catalog.is_leftover(&config.name, *volume)
+                && !self.importing_volumes.contains(volume)
+                && voters.iter().all(|it| !catalog.policy.is_draining(it.node))
+                && (status.members.iter().filter(|it| it.is_voter))
+                    .all(|it| matches!(it.state, MemberState::Complete | MemberState::Full));
+            let replicas = voters.iter().map(|voter| ReplicaLayout {
+                disk: get_disk_id(voter),
+                is_pinned: config.pinned_replicas.contains(&voter.replica),
+                is_local: status.frontends.contains(&voter.node),
+            });
+            let (size_bytes, replicas) = (config.size_bytes, replicas.collect());
+            layout
+                .volumes
+                .insert(*volume, VolumeLayout { size_bytes, used_bytes, replicas, is_movable });
+        }
+        layout
+    }
+}

@@ -12,6 +12,8 @@
   come only from peers, which the empty hosts are not.
 - Fill is measured against the replicas' bytes plus the free bytes. With the file system's own figure, other programs'
   files would cause moves on development machines, and space that is freed late would cause one move too many.
+- A target may end 5 points above its source. Without that tolerance, a real cluster of six equal disks planned 8 of its 9
+  moves, because their capacities differed by a few blocks.
 - A move names its target's slot. If the host chose the disk, the result could differ from the plan, and need not converge.
 - A pin outranks the rack rule, since an operator who names hosts in one rack has chosen that.
 - The size limit is the larger of 256 GiB and ten times the largest disk. A ratio alone cannot separate the cases: 2 TiB on

@@ -61,6 +61,7 @@ fn count_shared_racks(layout: &Layout) -> usize {
 fn six_volumes_beside_three_empty_hosts_need_nine_moves() {
     for rack_count in [0, 3, 6] {
         let mut layout = build_layout(6, rack_count, 10 * GIB);
+        layout.disks.get_mut(&(NodeId(5), Slot(0))).unwrap().capacity_bytes -= GIB / 100;
         add_volumes(&mut layout, 6, [0, 1, 2], 3 * GIB / 2, false);
         let moves = plan_all_moves(&mut layout);
         assert_eq!((moves.len(), moves[0].reason), (9, MoveReason::HighFill));

@@ -122,7 +122,7 @@ pub struct VolumeConfig {
     #[serde(default, skip_serializing_if = "SnapshotState::is_initial")]
     pub snapshots: SnapshotState,
     /// The members whose host an operator chose. The rebalancer moves them only off a disk that fills.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pinned_replicas: Vec<ReplicaId>,
     /// A member may have data of an earlier release left to import, so an absent one blocks a snapshot.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -182,10 +182,12 @@ impl<'a> Planner<'a> {
         let neighbor_count = count_neighbors(&racks, layout.get_rack(from.0));
         let remaining_fill =
             source.compute_fill(source.used_bytes.saturating_sub(volume.used_bytes));
+        // Without a tolerance, a move that leaves two disks equal would depend on their last bytes.
+        let level_fill = remaining_fill.max(HIGH_FILL.min(remaining_fill + MAX_FILL_GAP / 2));
         let (max_neighbor_count, max_final_fill) = match reason {
             MoveReason::SharedRack => (neighbor_count.checked_sub(1)?, MAX_TARGET_FILL),
-            MoveReason::HighFill => (neighbor_count, remaining_fill.max(MAX_RELIEF_FILL)),
-            MoveReason::Imbalance => (neighbor_count, remaining_fill),
+            MoveReason::HighFill => (neighbor_count, level_fill.max(MAX_RELIEF_FILL)),
+            MoveReason::Imbalance => (neighbor_count, level_fill),
         };
         let is_empty_enough = |(fill, _): &&(u64, DiskId)| {
             reason == MoveReason::SharedRack || fill + MAX_FILL_GAP < source.get_fill()

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use qvol_catalog::{Operation, OperationReply, VolumeSpec};
 use qvol_core::{
-    Call, CatalogCopy, HostCall, Member, PlacementCandidate, REPLICA_COUNT, Reply, VolumeConfig,
-    VolumeId, VolumeLocation, choose_host,
+    Call, CatalogCopy, HostCall, Member, REPLICA_COUNT, Reply, VolumeConfig, VolumeId,
+    VolumeLocation,
 };
 
 use super::{
@@ -80,22 +80,23 @@ impl Fleet {
         self.attach_guests(configs.iter().map(VolumeLocation::from));
     }
 
+    /// Independent of the product's placement, so that a change there does not change the scenarios' layouts.
     fn choose_hosts(&mut self) -> Vec<HostIndex> {
         let mut chosen: Vec<HostIndex> = Vec::new();
         while chosen.len() < REPLICA_COUNT {
             let sample = (0..CANDIDATE_COUNT).map(|_| self.rng.usize(..self.hosts.len()));
-            let candidates = sample.filter(|host| !chosen.contains(host)).map(|host| {
-                let host = &self.hosts[host];
-                PlacementCandidate {
-                    node: host.id,
-                    rack: &host.info.rack,
-                    load: Default::default(),
-                }
-            });
-            let candidates = Vec::from_iter(candidates);
-            let racks = Vec::from_iter(chosen.iter().map(|host| &*self.hosts[*host].info.rack));
-            let node = choose_host(&candidates, &racks, 1, 1, &mut self.rng);
-            chosen.extend(node.map(|node| self.host_indexes[&node]));
+            let mut candidates = Vec::from_iter(sample.filter(|host| !chosen.contains(host)));
+            let count_neighbors = |host: &HostIndex| {
+                let rack = &self.hosts[*host].info.rack;
+                chosen
+                    .iter()
+                    .filter(|it| !rack.is_empty() && self.hosts[**it].info.rack == *rack)
+                    .count()
+            };
+            let fewest_neighbors = candidates.iter().map(count_neighbors).min();
+            candidates.retain(|host| Some(count_neighbors(host)) == fewest_neighbors);
+            let draws = (1..).zip(candidates).filter(|(count, _)| self.rng.u128(..*count) == 0);
+            chosen.extend(draws.last().map(|(_, host)| host));
         }
         chosen
     }

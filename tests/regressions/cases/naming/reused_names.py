@@ -16,7 +16,7 @@ def upgrade_cluster(cluster, names=RUNNING_HOSTS):
 
     def is_migrated():
         store = read_store()
-        return '"format_version":3' in store["identity"] and "repaired" in store
+        return '"format_version":4' in store["identity"] and "repaired" in store
 
     require_condition(is_migrated, 60, "the migration of the store", 1)
     time.sleep(3)

@@ -24,6 +24,15 @@ pub struct Settings {
     pub resync: ResyncLimits,
     /// A disk forgets its oldest settled tombstones beyond this many. Only tests change it.
     pub max_settled_tombstone_count: usize,
+    /// The highest [`crate::VolumeConfig::feature_level`] that the node accepts. Only tests change it.
+    pub max_feature_level: u32,
+}
+
+impl Settings {
+    /// A node would drop the fields of a higher feature level from `config`, and ignore their rules.
+    pub(crate) fn supports_config(&self, config: &crate::VolumeConfig) -> bool {
+        config.feature_level <= self.max_feature_level
+    }
 }
 
 impl Default for Settings {
@@ -37,6 +46,7 @@ impl Default for Settings {
             scrub_rate: ByteSize::mib(4),
             resync: ResyncLimits::default(),
             max_settled_tombstone_count: 2048,
+            max_feature_level: crate::MAX_FEATURE_LEVEL,
         }
     }
 }

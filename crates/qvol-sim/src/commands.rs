@@ -74,6 +74,7 @@ fn parse_call(call: &Call) -> Option<(CommandId, VolumeId, Option<CommandKind>)>
                 CommandAction::Unfence(_)
                 | CommandAction::SetLimits(_)
                 | CommandAction::SetNameOwner(_)
+                | CommandAction::RaiseFeatureLevel(_)
                 | CommandAction::Cancel => None,
             };
             Some((command.id, location.volume, kind))

@@ -79,7 +79,7 @@ impl Candidate {
             phase: Phase::PreVote { granted_at: BTreeMap::new() },
             phase_started_at: context.now,
             backoff: Backoff::default(),
-            is_refused: false,
+            is_refused: !context.settings.supports_config(config),
         }
     }
 
@@ -157,6 +157,7 @@ impl Candidate {
                     granted_at.remove(&address.replica);
                 }
                 self.adopt_config(config);
+                self.is_refused |= !context.settings.supports_config(&self.config);
                 self.start_prepare_if_granted(context);
             }
             (ReplicaReply::Promise(promise), Phase::Prepare { promises, .. }) => {
@@ -169,6 +170,10 @@ impl Candidate {
                 self.adopt_config(config);
                 self.drop_contradicted_promises(context);
                 self.resolve_divergence(context);
+                if !context.settings.supports_config(&self.config) {
+                    self.is_refused = true;
+                    return None;
+                }
                 if let Some(takeover) = self.build_takeover(context) {
                     return Some(takeover);
                 }

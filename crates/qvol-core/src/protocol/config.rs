@@ -127,6 +127,10 @@ pub struct VolumeConfig {
     /// A member may have data of an earlier release left to import, so an absent one blocks a snapshot.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_have_imports: bool,
+    /// A node whose release has a lower level neither adopts this config nor stands for election.
+    /// 0 stands for [`crate::BASE_FEATURE_LEVEL`].
+    #[serde(default)]
+    pub feature_level: u32,
 }
 
 impl Serialize for VolumeConfig {

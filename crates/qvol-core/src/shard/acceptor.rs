@@ -142,6 +142,10 @@ impl Replica {
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) -> Option<ReplicaReply> {
+        // After a rollback, the stored config has lost the fields that this release does not know.
+        if self.record.config.as_ref().is_some_and(|it| !context.settings.supports_config(it)) {
+            return None;
+        }
         let (epoch, promised) = (address.epoch, self.record.promised);
         if let ReplicaRequest::Lease(lease) = &request {
             if !self.lease.accept_lease(epoch, lease.sent_at, context.now) {
@@ -362,7 +366,10 @@ impl Replica {
         address: ReplicaAddress,
         config: Arc<VolumeConfig>,
     ) {
-        if config.version.epoch != address.epoch || config.volume != address.volume {
+        if config.version.epoch != address.epoch
+            || config.volume != address.volume
+            || !context.settings.supports_config(&config)
+        {
             return;
         }
         let version = config.version;

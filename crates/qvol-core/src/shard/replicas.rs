@@ -123,7 +123,8 @@ impl Replicas {
         disk: &mut Disk<impl Storage>,
         config: &Arc<VolumeConfig>,
     ) {
-        for voter in config.voters.iter().filter(|_| !config.is_deleted) {
+        let is_usable = !config.is_deleted && context.settings.supports_config(config);
+        for voter in config.voters.iter().filter(|_| is_usable) {
             if Endpoint::from(*voter) == context.get_endpoint()
                 && let Some(replica) = self.get_mut(&voter.replica)
                 && replica.is_pending(config.volume)

@@ -118,12 +118,13 @@ impl World {
     pub(super) fn open_disks(&mut self, node: NodeIndex) {
         let (now, slots) = (self.get_time(), self.list_slots(node));
         let machine = &mut self.machines[node];
+        let settings = machine.build_settings(&self.options.settings);
         let Some(process) = &mut machine.process else { return };
         for (slot, image) in std::mem::take(&mut machine.disks.images) {
             let options = ShardOptions {
                 node: machine.id,
                 slot,
-                settings: self.options.settings.clone(),
+                settings: settings.clone(),
                 seed: self.rng.u64(..),
                 start_time: UNIX_START_TIME + now,
                 evidence: machine.disks.markers.entry(slot).or_default().build_evidence(),

@@ -68,6 +68,8 @@ pub(super) struct Machine {
     pub receive_end_time: Duration,
     /// The machine receives this many times slower than the links' rate.
     pub receive_slowdown: u32,
+    /// Of the installed release.
+    pub feature_level: u32,
 }
 
 impl Machine {
@@ -99,11 +101,25 @@ impl Machine {
             send_end_time: Duration::ZERO,
             receive_end_time: Duration::ZERO,
             receive_slowdown: 1,
+            feature_level: qvol_core::MAX_FEATURE_LEVEL,
         }
+    }
+
+    pub fn build_settings(&self, settings: &qvol_core::Settings) -> qvol_core::Settings {
+        qvol_core::Settings { max_feature_level: self.feature_level, ..settings.clone() }
     }
 }
 
 impl World {
+    /// Installs a release of `level`, which runs from the node's next start on.
+    pub fn set_feature_level(&mut self, node: NodeIndex, level: u32) {
+        let machine = &mut self.machines[node];
+        machine.feature_level = level;
+        if let Role::Host(host) = &mut machine.role {
+            host.feature_level = level;
+        }
+    }
+
     /// Starts the node's process, unless it is running.
     pub fn start_node(&mut self, node: NodeIndex) {
         let now = self.get_time();
@@ -115,7 +131,7 @@ impl World {
         let gateway_options = GatewayOptions {
             role: machine.role.clone(),
             machine: MachineId((node as u64 + 1) << 32 | machine.wipe_count),
-            settings: self.options.settings.clone(),
+            settings: machine.build_settings(&self.options.settings),
             seed,
             start_time: UNIX_START_TIME + now,
             catalog: machine.catalog.clone(),
@@ -124,7 +140,7 @@ impl World {
         let shard_options = ShardOptions {
             node: machine.id,
             slot,
-            settings: self.options.settings.clone(),
+            settings: machine.build_settings(&self.options.settings),
             seed: !seed,
             start_time: UNIX_START_TIME + now,
             evidence: machine.markers.build_evidence(),

@@ -16,6 +16,7 @@ mod divergence;
 mod doubt;
 mod durability;
 mod early_failover;
+mod feature_levels;
 mod flow_faults;
 mod full_disks;
 mod guests;

@@ -62,6 +62,20 @@ fn a_deletion_waits_for_an_absent_member_across_restarts() {
 }
 
 #[test]
+fn a_deletion_settles_without_a_removed_host_and_not_after_the_removal_of_another() {
+    let mut cluster = start_cluster(4, 0);
+    cluster.cut_power(C);
+    delete_and_record(&mut cluster, A);
+    for (removed_host, expected_count) in [(D, 1), (C, 0)] {
+        let mut policy = qvol_core::ClusterPolicy::default();
+        policy.ban_host(cluster.get_node_id(removed_host), 0);
+        cluster.call_host(A, HostCall::MergePolicy(policy.into())).unwrap();
+        cluster.run_for(TIMEOUT * 7);
+        assert_eq!([A, B].map(|host| count_tombstones(&mut cluster, host)), [expected_count; 2]);
+    }
+}
+
+#[test]
 fn a_deletion_that_is_not_durable_is_not_confirmed() {
     let mut cluster = start_cluster(3, 0);
     cluster.set_disk_stalled(C, true);

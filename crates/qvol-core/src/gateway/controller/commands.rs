@@ -119,6 +119,10 @@ fn apply_action(
                 None => "regained its plain name".to_owned(),
             }));
         }
+        &CommandAction::RaiseFeatureLevel(level) => {
+            raise_feature_level(context, draft, level)?;
+            return Ok(Some(format!("uses feature level {}", draft.feature_level)));
+        }
         CommandAction::CreateSnapshot { name } => {
             let id = SnapshotId(command.id.0);
             let is_added = snapshots::add_snapshot(context, replication, id, name, draft)?;
@@ -146,6 +150,27 @@ fn apply_action(
         draft.writer = writer;
     }
     Ok(Some(description))
+}
+
+/// Fails unless the upgrade to `level` is finalized, and each replica's host has announced `level`.
+fn raise_feature_level(
+    context: &Context,
+    draft: &mut VolumeConfig,
+    level: u32,
+) -> Result<(), String> {
+    let catalog = context.directory.get_catalog();
+    if level > catalog.policy.get_cluster_version() {
+        return Err(format!("feature level {level} needs `qvol upgrade finalize`"));
+    }
+    let is_below =
+        |node: &crate::NodeId| catalog.hosts.get(node).is_none_or(|it| it.feature_level < level);
+    let own_node = (context.settings.max_feature_level < level).then_some(context.id);
+    if let Some(node) = draft.list_replicas().map(|it| it.node).find(is_below).or(own_node) {
+        let host = context.directory.get_host_name(node);
+        return Err(format!("{host} has not announced feature level {level}: upgrade it"));
+    }
+    draft.feature_level = draft.feature_level.max(level);
+    Ok(())
 }
 
 /// Returns false while it is too early to tell.

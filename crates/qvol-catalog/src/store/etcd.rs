@@ -4,7 +4,7 @@ use std::{
     error::Error,
     io,
     path::Path,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::Duration,
 };
 
@@ -13,13 +13,14 @@ use qvol_core::ClusterId;
 use tonic::{
     Request, Status,
     client::Grpc,
-    codegen::http::uri::PathAndQuery,
+    codegen::http::{Uri, uri::PathAndQuery},
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity},
 };
 use tonic_prost::ProstCodec;
 
 use super::{
     etcd_history::{Compactor, ROOT_PREFIX},
+    etcd_members::Members,
     etcd_protocol::*,
     *,
 };
@@ -30,7 +31,7 @@ const MEMBER_TIMEOUT: Duration = STORE_TIMEOUT.saturating_sub(Duration::from_mil
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
 pub(super) struct EtcdStore {
-    endpoints: Vec<Endpoint>,
+    members: Arc<Members>,
     tls: Option<EtcdTls>,
     /// Starts every key of this cluster.
     namespace: String,
@@ -41,7 +42,7 @@ pub(super) struct EtcdStore {
 struct Connection {
     /// Selects the endpoint, and tells whether a failure is of the current connection.
     number: usize,
-    channel: Option<Channel>,
+    channel: Option<(Uri, Channel)>,
 }
 
 impl EtcdStore {
@@ -70,23 +71,26 @@ impl EtcdStore {
         let number = std::process::id() as usize;
         let connection = Mutex::new(Connection { number, channel: None });
         let namespace = format!("{ROOT_PREFIX}{cluster}/");
-        Ok(Self { endpoints, tls, namespace, connection, compactor: Compactor::default() })
+        Ok(Self {
+            members: Members::new(endpoints),
+            tls,
+            namespace,
+            connection,
+            compactor: Compactor::default(),
+        })
     }
 
     fn lock_connection(&self) -> MutexGuard<'_, Connection> {
         self.connection.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn get_endpoint(&self, number: usize) -> &Endpoint {
-        &self.endpoints[number % self.endpoints.len()]
-    }
-
-    fn get_channel(&self) -> Result<(usize, Channel), Box<dyn Error>> {
+    fn get_channel(&self) -> Result<(usize, (Uri, Channel)), Box<dyn Error>> {
         let mut connection = self.lock_connection();
         if let Some(channel) = &connection.channel {
             return Ok((connection.number, channel.clone()));
         }
-        let mut endpoint = self.get_endpoint(connection.number).clone();
+        let mut endpoint = self.members.get_endpoint(connection.number);
+        let uri = endpoint.uri().clone();
         if let Some(tls) = &self.tls {
             let read_file = |path: &Path| {
                 std::fs::read(path).map_err(|error| format!("{}: {error}", path.display()))
@@ -100,7 +104,7 @@ impl EtcdStore {
             endpoint = endpoint.tls_config(config)?;
         }
         let channel = endpoint.connect_timeout(MEMBER_TIMEOUT).connect_lazy();
-        Ok((connection.number, connection.channel.insert(channel).clone()))
+        Ok((connection.number, connection.channel.insert((uri, channel)).clone()))
     }
 
     /// Makes one attempt on the current member, and fails over if it does not answer in `timeout`.
@@ -109,11 +113,15 @@ impl EtcdStore {
         request: StoreRequest,
         timeout: Duration,
     ) -> StoreResult {
-        let (number, channel) = self.get_channel().map_err(|error| {
+        let (number, (uri, channel)) = self.get_channel().map_err(|error| {
             StoreError::Unavailable(format!("etcd TLS files: {}", get_root_cause(&*error)))
         })?;
-        let cause = match tokio::time::timeout(timeout, self.send_request(channel, request)).await {
-            Ok(Ok(result)) => return result,
+        let response = self.send_request(channel.clone(), request);
+        let cause = match tokio::time::timeout(timeout, response).await {
+            Ok(Ok(result)) => {
+                self.members.refresh_if_due(uri, channel);
+                return result;
+            }
             Ok(Err(status)) => status.source().map_or(status.message().into(), get_root_cause),
             Err(_) => format!("no answer within {timeout:?}"),
         };
@@ -121,7 +129,7 @@ impl EtcdStore {
         if connection.number == number {
             *connection = Connection { number: number + 1, channel: None };
         }
-        Err(StoreError::Unavailable(format!("etcd {}: {cause}", self.get_endpoint(number).uri())))
+        Err(StoreError::Unavailable(format!("etcd {uri}: {cause}")))
     }
 
     async fn send_request(

@@ -157,3 +157,20 @@ pub struct Event {
     #[prost(message, required, tag = "2")]
     pub kv: KeyValue,
 }
+
+#[derive(Clone, PartialEq, Message)]
+pub struct MemberListRequest {}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct MemberListResponse {
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<EtcdMember>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct EtcdMember {
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
+}

@@ -2,6 +2,7 @@
 
 mod etcd;
 mod etcd_history;
+mod etcd_members;
 mod etcd_protocol;
 mod lock_storm;
 mod memory;

@@ -236,6 +236,22 @@ async fn etcd_client_fails_over_from_each_paused_member() {
     assert_unavailable(store.execute(build_list("", "", 1)).await, "etcd http://");
 }
 
+#[tokio::test]
+async fn etcd_client_fails_over_to_members_that_its_config_lacks() {
+    let etcd = EtcdCluster::start(3, false).await;
+    let open_store = |url: &String| {
+        StoreConfig::Etcd { endpoints: vec![url.clone()], tls: None }.open(CLUSTER).unwrap()
+    };
+    // A member advertises its client URLs only once it has started.
+    for url in &etcd.endpoints {
+        wait_until_writable(&*open_store(url)).await;
+    }
+    let store = open_store(&etcd.endpoints[0]);
+    check_contract(&*store).await;
+    etcd.send_signal(0, Signal::KILL);
+    wait_until_writable(&*store).await;
+}
+
 #[test]
 fn etcd_endpoints_must_match_the_tls_setting() {
     let tls = EtcdTls { ca_file: "ca.pem".into(), identity_files: None };

@@ -258,6 +258,7 @@ impl Service {
             node,
             self.catalog.get_health().into(),
             &self.credentials.list_expiries(),
+            &self.seeds,
         ))
     }
 }
@@ -298,10 +299,14 @@ async fn get_latency(State(service): Shared) -> Json<Vec<LatencySample>> {
     Json(service.latency.list_samples())
 }
 
-/// This node's name. It answers only if the node's event loop does.
+/// This node's name. It answers only if the node's event loop does, and its certificate is not revoked.
 #[utoipa::path(get, path = "/v1/node", responses((status = OK, description = "Success", body = String, content_type = "application/json")))]
 async fn get_node(State(service): Shared) -> ApiResult<impl IntoResponse> {
     let catalog = service.cluster.get_catalog().await?;
+    // The client then asks another node. This one is cut off, and reports all hosts as down.
+    if let Some(reason) = service.credentials.find_own_revocation(&catalog.policy) {
+        return Err(ApiError::unavailable(reason));
+    }
     let node = service.cluster.node.get_node_id();
     let name = catalog.hosts.get(&node).map_or_else(|| node.to_string(), |host| host.name.clone());
     Ok(([(WIRE_VERSION_HEADER, WIRE_VERSIONS.end().to_string())], Json(name)))
@@ -593,8 +598,12 @@ async fn remove_host(State(service): Shared, path: Name) -> ApiResult<()> {
 
 /// Revokes the certificate whose serial is `name`, and closes its connections. Needs the store.
 #[utoipa::path(put, path = "/v1/revocations/{name}", params(Name), responses((status = OK, description = "Success")))]
-async fn revoke_certificate(State(service): Shared, path: Name) -> ApiResult<()> {
-    policy::revoke_certificate(&service, &path.name).await
+async fn revoke_certificate(
+    State(service): Shared,
+    axum::Extension(caller): axum::Extension<policy::CallerSerial>,
+    path: Name,
+) -> ApiResult<()> {
+    policy::revoke_certificate(&service, &path.name, &caller).await
 }
 
 /// Ends a drain, so that the host admits replicas again. Needs the store.

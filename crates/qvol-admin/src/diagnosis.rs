@@ -21,6 +21,7 @@ pub fn build_status(
     node: String,
     store: StoreReport,
     own_expiries: &[CertificateExpiry],
+    seeds: &[Seed],
 ) -> StatusReport {
     let volumes = survey.list_volumes();
     let hosts = survey.list_hosts(&volumes);
@@ -66,7 +67,8 @@ pub fn build_status(
     problems.extend(diagnose_store(&store));
     problems.extend(hosts.iter().filter_map(risks::diagnose_space));
     problems.extend(risks::diagnose_racks(current.iter().map(|volume| &volume.report), &hosts));
-    problems.extend(risks::diagnose_isolation(&node, &hosts));
+    let isolation = risks::diagnose_isolation(&node, &hosts);
+    problems.extend(isolation.or_else(|| risks::diagnose_seeds(survey, &node, seeds)));
     problems.extend(risks::diagnose_certificates(survey, &node, own_expiries));
     problems.extend(risks::diagnose_clocks(survey));
     mixed_versions::diagnose_versions(survey, &mut problems);
@@ -105,7 +107,7 @@ impl Problem {
             HostUnreachable | PathFailing | HostSlow | HostFull | DiskCopied | MarkerUnwritable
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | ImportBlocked
-            | LeftoverVolume | VolumeDegraded | NodeIsolated | DiskSpaceLow
+            | LeftoverVolume | VolumeDegraded | NodeIsolated | NoLiveSeed | DiskSpaceLow
             | CertificateExpiring | ClockWrong | MajorityInOneRack | MigrationBlocked
             | UntaggedWriter => Severity::Warning,
             VolumeRebuilding | HostDraining | DiskDraining | EmptyHostUnreachable

@@ -55,7 +55,7 @@ pub use imports::ImportReport;
 pub use policy::{HostVersion, UpgradeReport};
 pub use recovery::{AbandonmentPlan, CopyReport, RecoveryPlan, RecoveryReport};
 pub use report::*;
-pub use server::{FutureListener, ServerOptions, serve};
+pub use server::{FutureListener, Seed, ServerOptions, serve};
 pub use uri::{Bus, Endpoint, GuestDisk, GuestExport, format_guest_id};
 pub use usage::*;
 pub use writer_commands::{HandoverReport, MigrationPlan};

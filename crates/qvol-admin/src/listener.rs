@@ -139,6 +139,7 @@ impl TlsServer {
         let router = Router::new()
             .fallback_service(self.router.clone())
             .layer(from_fn_with_state(quota, admit_request))
+            .layer(axum::Extension(crate::policy::CallerSerial(certificate.get_serial().into())))
             .layer(authorization);
         tokio::select! {
             biased;

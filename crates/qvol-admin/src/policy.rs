@@ -71,8 +71,22 @@ pub async fn finalize_upgrade(State(service): State<Arc<Service>>) -> ApiResult<
     service.execute_intent(Operation::FinalizeUpgrade(report.target_version)).await
 }
 
-pub async fn revoke_certificate(service: &Service, serial: &str) -> ApiResult<()> {
+/// The serial of the certificate that has sent a request.
+#[derive(Clone)]
+pub struct CallerSerial(pub Arc<str>);
+
+pub async fn revoke_certificate(
+    service: &Service,
+    serial: &str,
+    caller: &CallerSerial,
+) -> ApiResult<()> {
     let serial = parse_serial(serial).map_err(ApiError::invalid)?;
+    if serial == *caller.0 {
+        return Err(ApiError::refused(format!(
+            "{serial} is this request's own certificate, and may be the last of an admin: issue \
+             another with `qvol cert issue admin`, and revoke it with that one"
+        )));
+    }
     service.execute_intent(Operation::RevokeCertificate(serial)).await
 }
 

@@ -343,6 +343,7 @@ pub enum ProblemKind {
     StoreUnavailable,
     CertificateExpiring,
     ClockWrong,
+    NoLiveSeed,
     WriterDisplaced,
     TooManyFences,
     MigrationBlocked,

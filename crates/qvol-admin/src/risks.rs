@@ -61,6 +61,30 @@ pub fn diagnose_isolation(node: &str, hosts: &[HostReport]) -> Option<Problem> {
     })
 }
 
+/// A seed that names no known or removed host may be an alias of a live one, and counts as live.
+pub fn diagnose_seeds(survey: &Survey, node: &str, seeds: &[Seed]) -> Option<Problem> {
+    let catalog = &survey.catalog;
+    let is_down = |seed: &Seed| {
+        let mut hosts = catalog
+            .hosts
+            .iter()
+            .filter(|(id, host)| **id == seed.node || host.peer_address == seed.address)
+            .peekable();
+        match hosts.peek() {
+            Some(_) => hosts.all(|(id, _)| !survey.answers.contains_key(id)),
+            None => catalog.is_removed(seed.node),
+        }
+    };
+    (!seeds.is_empty() && seeds.iter().all(is_down)).then(|| {
+        Problem::new(
+            ProblemKind::NoLiveSeed,
+            format!("host {node}"),
+            "each of its `seeds` is removed or down, so a new host may not find the cluster".into(),
+            "start one, or list running hosts in `seeds` on every machine".into(),
+        )
+    })
+}
+
 /// Reports each certificate once, however many hosts see it. `own_expiries` are those of the answering
 /// `node`, which include the caller's.
 pub fn diagnose_certificates(

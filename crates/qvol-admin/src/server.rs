@@ -17,12 +17,20 @@ const MAX_CONCURRENT_SURVEYS: usize = 4;
 /// A listener that may not be open yet.
 pub type FutureListener = Pin<Box<dyn Future<Output = TcpListener> + Send>>;
 
+/// An entry of `seeds` in the node's config.
+pub struct Seed {
+    pub address: String,
+    /// The host that the config gives this address, or else the address's host name.
+    pub node: qvol_core::NodeId,
+}
+
 pub struct ServerOptions {
     pub node: Arc<dyn NodeClient>,
     pub catalog: Catalog,
     pub listener: FutureListener,
     /// The host's.
     pub credentials: Credentials,
+    pub seeds: Vec<Seed>,
     /// Serves the status page, its JSON and the metrics to anyone, in plain HTTP.
     pub read_only_listener: Option<FutureListener>,
     pub get_loop_metrics: Arc<dyn Fn() -> LoopMetrics + Send + Sync>,
@@ -39,6 +47,7 @@ pub async fn serve(options: ServerOptions) -> io::Result<()> {
         catalog: options.catalog,
         get_loop_metrics: options.get_loop_metrics,
         credentials: options.credentials.clone(),
+        seeds: options.seeds,
         latency: LatencyHistory::default(),
         status_cache: StatusCache::default(),
     });

@@ -13,6 +13,7 @@ pub struct Service {
     pub catalog: Catalog,
     pub get_loop_metrics: Arc<dyn Fn() -> LoopMetrics + Send + Sync>,
     pub credentials: Credentials,
+    pub seeds: Vec<crate::Seed>,
     pub latency: LatencyHistory,
     pub status_cache: StatusCache,
 }

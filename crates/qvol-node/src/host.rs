@@ -35,12 +35,14 @@ impl Host {
                 .policy
                 .check_feature_level(qvol_core::MAX_FEATURE_LEVEL)
                 .map_err(io::Error::other)?;
-            options.links.credentials.set_policy(catalog.policy.clone());
             options.gateway.catalog = catalog;
         }
         if let Some(predecessor) = &predecessor {
             options.gateway.catalog.hosts = predecessor.saved.hosts.clone();
+            std::sync::Arc::make_mut(&mut options.gateway.catalog.policy)
+                .merge(&predecessor.saved.policy);
         }
+        options.links.credentials.set_policy(options.gateway.catalog.policy.clone());
         let Options { gateway, links, nbd, cache_directory } = options;
         let fallback = FallbackFrontend::prepare(&gateway, &links, &nbd)?;
         let credentials = links.credentials.clone();

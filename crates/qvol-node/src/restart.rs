@@ -34,6 +34,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(2);
 pub struct SavedHost {
     /// `qvol attach` has no catalog on disk.
     pub(crate) hosts: Arc<BTreeMap<NodeId, HostInfo>>,
+    #[serde(default)]
+    pub(crate) policy: Arc<qvol_core::ClusterPolicy>,
     pub(crate) frontend: SavedFrontend,
     pub(crate) clients: SavedClients,
 }
@@ -163,7 +165,8 @@ impl Restart {
                 let (hosts, frontend) =
                     (gateway.get_catalog().hosts.clone(), gateway.save_frontend());
                 self.finish_step(Ok(()));
-                let saved = SavedHost { hosts, frontend, clients };
+                let policy = gateway.get_catalog().policy.clone();
+                let saved = SavedHost { hosts, policy, frontend, clients };
                 return Progress::Suspended(Box::new(SuspendedHost { saved, sockets }));
             }
             Some(Step::Drain)

@@ -42,5 +42,13 @@ pub fn connect_client(config: &Config) -> anyhow::Result<Client> {
         addresses.retain(|address| *address != own_address);
         addresses.insert(0, own_address);
     }
+    // The CA's machine may run no node, and its `seeds` may all be retired.
+    let issued = open_authority(config).ok().and_then(|authority| authority.list_issued().ok());
+    for (identity, _) in issued.into_iter().flatten().filter(|(it, _)| it.role == Role::Host) {
+        let address = config.get_node(&identity.name).get_admin_address(&identity.name);
+        if !addresses.contains(&address) {
+            addresses.push(address);
+        }
+    }
     Ok(Client::new(addresses, tls_config)?)
 }

@@ -62,6 +62,7 @@ impl TestServer {
             catalog: Catalog::start(&store_config, cluster, catalog_node).unwrap(),
             listener: Box::pin(async { listener }),
             credentials: issue_credentials(&directory, Role::Host),
+            seeds: Vec::new(),
             read_only_listener: Some(Box::pin(async { read_only_listener })),
             // Each call finds one more write of 2 ms.
             get_loop_metrics: Arc::new(move || {

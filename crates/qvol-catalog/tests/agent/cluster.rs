@@ -55,6 +55,8 @@ enum Input {
 
 #[derive(Default)]
 pub struct Host {
+    /// The host announces this from its next start on.
+    pub feature_level: u32,
     process: Option<Process>,
     /// The disk of a stopped host.
     pub disk: (MemoryStorage, CatalogCopy),
@@ -129,7 +131,8 @@ impl Cluster {
     }
 
     fn build_info(&self, index: usize) -> HostInfo {
-        HostInfo::new(get_host_name(index), format!("rack{}", index % self.rack_count))
+        let host = HostInfo::new(get_host_name(index), format!("rack{}", index % self.rack_count));
+        HostInfo { feature_level: self.hosts[index].feature_level, ..host }
     }
 
     pub fn start_host(&mut self, index: usize) {

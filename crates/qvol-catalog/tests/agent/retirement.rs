@@ -39,7 +39,7 @@ fn removal_that_was_checked_without_another_is_refused() {
 }
 
 #[test]
-fn reconciler_keeps_its_lease_with_five_of_nine_hosts_drained_and_stopped() {
+fn reconciler_keeps_its_lease_and_compacts_with_five_of_nine_hosts_drained_and_stopped() {
     let mut cluster = Cluster::new(9);
     cluster.create_volumes(6);
     cluster.run_for(CONVERGENCE_TIME);
@@ -51,14 +51,36 @@ fn reconciler_keeps_its_lease_with_five_of_nine_hosts_drained_and_stopped() {
     cluster.run_for(CONVERGENCE_TIME);
     assert_eq!(cluster.list_intents(), []);
     let leader = cluster.get_leader();
-    for _ in 0..12 {
+    let after = cluster.store.execute(StoreRequest::Get(Vec::new())).unwrap().revision;
+    for _ in 0..15 {
         cluster.run_for(crate::from_secs(10));
         assert_eq!(cluster.get_leader(), leader);
     }
+    let request = StoreRequest::ReadChanges { prefix: String::new(), after, through: after + 1 };
+    assert_eq!(cluster.store.execute(request), Err(StoreError::Compacted));
 }
 
 #[test]
 fn finalize_needs_the_level_on_every_host() {
     let result = Cluster::new(3).run_operation(0, Operation::FinalizeUpgrade(2));
     assert!(matches!(result, Err(IntentError::Refused(_))), "{result:?}");
+}
+
+#[test]
+fn version_rises_only_by_finalize_and_outlives_an_old_backup() {
+    let mut cluster = Cluster::new(3);
+    cluster.run_for(CONVERGENCE_TIME);
+    let backup = cluster.store.clone();
+    for index in 0..3 {
+        assert!(cluster.run_operation(0, Operation::FinalizeUpgrade(2)).is_err());
+        cluster.kill_host(index);
+        cluster.hosts[index].feature_level = 2;
+        cluster.start_host(index);
+        cluster.run_for(CONVERGENCE_TIME);
+    }
+    assert_eq!(cluster.get_catalog(0).policy.cluster_version, 1);
+    cluster.run_operation(0, Operation::FinalizeUpgrade(2)).unwrap();
+    cluster.store = backup;
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!((0..3).all(|index| cluster.get_catalog(index).policy.cluster_version == 2));
 }

@@ -86,6 +86,10 @@ impl PeerCertificate {
         self.identity.role
     }
 
+    pub fn get_serial(&self) -> &str {
+        &self.serial
+    }
+
     /// Ignores `names` unless the certificate is a host's.
     pub(crate) fn record_trusted_authorities(&self, names: &[String]) {
         if self.identity.role == Role::Host {

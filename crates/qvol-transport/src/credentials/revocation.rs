@@ -40,6 +40,12 @@ impl Credentials {
         *self.policy.write().unwrap_or_else(PoisonError::into_inner) = policy;
     }
 
+    /// Returns why `policy` refuses this process's own certificate, if it does.
+    pub fn find_own_revocation(&self, policy: &ClusterPolicy) -> Option<String> {
+        let leaf = &self.get_loaded().leaf;
+        find_revocation(policy, &leaf.identity, &leaf.serial)
+    }
+
     pub(super) fn check_revocation(
         &self,
         identity: &Identity,

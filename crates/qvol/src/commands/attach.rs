@@ -118,6 +118,7 @@ fn add_known_hosts(options: &mut Options, config: &Config, node: Option<&str>) {
         let path = get_cache_directory(host, name, identity.cluster).join(CATALOG_FILE);
         if let Some(catalog) = path.exists().then(|| load_catalog(&path)).flatten() {
             options.gateway.catalog.hosts = catalog.hosts;
+            options.gateway.catalog.policy = catalog.policy;
         }
     }
 }

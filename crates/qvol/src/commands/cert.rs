@@ -73,6 +73,12 @@ impl CertCommand {
             Self::List(output) => list_certificates(config, output),
             Self::Revoke { serial, output } => {
                 connect_client(config)?.revoke_certificate(&serial)?;
+                let issued = open_authority(config).ok().and_then(|it| it.list_issued().ok());
+                if issued.is_some_and(|issued| issued.iter().all(|(_, other)| *other != serial)) {
+                    output.print_notice(format_args!(
+                        "`qvol cert list` has no serial {serial}. Unless a release before 0.3.0 issued it, it is mistyped, and the intended certificate is still valid."
+                    ));
+                }
                 output.print_report(&serde_json::json!({ "serial": serial }), |_| {
                     format!("the certificate {serial} is revoked")
                 })

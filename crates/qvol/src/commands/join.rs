@@ -158,16 +158,8 @@ impl JoinArgs {
             );
         } else {
             let host = config.get_node(&identity.name);
-            // The cluster has forgotten the deletions that a removed host's replicas missed.
-            for directory in host.list_data_directories() {
-                ensure!(
-                    identity.generation == 0 || !directory.join("cluster-id").exists(),
-                    "host {} was removed, and can join again only with empty disks; empty {}",
-                    identity.name,
-                    directory.display()
-                );
-            }
             let paths = host.list_data_directories();
+            paths.iter().try_for_each(|path| disk::check_generation(path, &identity))?;
             paths.iter().try_for_each(|path| self.format.check_first_mount(path))?;
             for path in &paths {
                 disk::format_if_empty(&host.for_disk(path, Some(paths.len())), &identity)?;

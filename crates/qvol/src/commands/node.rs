@@ -127,6 +127,7 @@ impl NodeArgs {
             node: client.clone(),
             listener: bind_optional_tcp(host.admin_listen, "admin_listen", &node),
             credentials: credentials.clone(),
+            seeds: config.list_seeds(),
             read_only_listener: (host.status_listen)
                 .map(|address| bind_optional_tcp(address, "status_listen", &node)),
             get_loop_metrics: Arc::new(move || client.get_metrics()),

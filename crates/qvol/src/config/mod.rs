@@ -146,6 +146,16 @@ impl Config {
         [self.seeds.clone(), fastrand::choose_multiple(other_hosts, OTHER_HOST_COUNT)].concat()
     }
 
+    pub fn list_seeds(&self) -> Vec<qvol_admin::Seed> {
+        let build_seed = |address: &String| {
+            let host = self.hosts.iter().find(|(name, it)| it.get_peer_address(name) == *address);
+            let name = host.map(|(name, _)| name.as_str());
+            let name = name.or_else(|| Some(split_address(address).ok()?.0)).unwrap_or_default();
+            qvol_admin::Seed { address: address.clone(), node: qvol_core::NodeId::from_name(name) }
+        };
+        self.seeds.iter().map(build_seed).collect()
+    }
+
     /// Returns the `HOST:PORT` of admin APIs, in the order in which a client should try them.
     pub fn list_admin_addresses(&self) -> Vec<String> {
         let port = self.node.admin_listen.port();

@@ -10,7 +10,7 @@ use std::{
 };
 
 use qvol_core::{ClusterId, MachineId, compute_checksum};
-use qvol_node::{ADDRESS_FILE, CATALOG_FILE};
+use qvol_node::{ADDRESS_FILE, CATALOG_FILE, load_catalog};
 use qvol_transport::{credentials::Identity, durable_files};
 use rustix::fs::{Access, access};
 
@@ -24,6 +24,13 @@ const IMPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A state directory outlives the disks, so the host may have been in another cluster.
 pub fn get_cache_directory(config: &NodeConfig, name: &str, cluster: ClusterId) -> PathBuf {
     config.state_directory.join(name).join(cluster.to_string())
+}
+
+/// Fails if this binary would refuse to start with the host's cached cluster version.
+pub fn check_feature_level(config: &NodeConfig, identity: &Identity) -> anyhow::Result<()> {
+    let directory = get_cache_directory(config, &identity.name, identity.cluster);
+    let policy = load_catalog(&directory.join(CATALOG_FILE)).unwrap_or_default().policy;
+    policy.check_feature_level(qvol_core::MAX_FEATURE_LEVEL).map_err(anyhow::Error::msg)
 }
 
 /// Returns a directory in the state directory or, if that is not writable, a formatted data directory.

@@ -211,6 +211,8 @@ fn open_storage(
         action: "reading its label",
         cause,
     })?;
+    // A damaged label must not cost the disk.
+    content.check_generation(directory, identity, identity.generation)?;
     if let Some((found, expected)) = content.get_slot().zip(slot) {
         ensure!(
             found == expected,
@@ -221,7 +223,9 @@ fn open_storage(
     let engine = MappedEngine::open(disk, config.get_engine_options())?;
     // Before the cluster's id, with which a directory that has no label counts as the first disk.
     if content.get_slot().is_none() && (slot.is_some() || content == DirectoryContent::Unused) {
-        match (Label { host: identity.name.clone(), slot }).write(directory) {
+        match (Label { host: identity.name.clone(), slot, generation: identity.generation })
+            .write(directory)
+        {
             // A full disk must still open.
             Err(error) if slot == Some(Slot::default()) => tracing::warn!("{error:#}"),
             result => result?,
@@ -234,6 +238,12 @@ fn open_storage(
         tracing::warn!("{error:#}");
     }
     Ok(engine)
+}
+
+/// Fails if `directory` has data from before a removal of the host.
+pub fn check_generation(directory: &Path, identity: &Identity) -> anyhow::Result<()> {
+    DirectoryContent::read(directory)
+        .map_or(Ok(()), |content| content.check_generation(directory, identity, 0))
 }
 
 /// Formats an empty data directory for the user of this process.

@@ -3,6 +3,7 @@
 use std::{fs, io, path::Path};
 
 use qvol_core::Slot;
+use qvol_transport::credentials::Identity;
 use serde::{Deserialize, Serialize};
 
 use crate::{files, runtime::disk::CLUSTER_FILE};
@@ -14,6 +15,9 @@ pub struct Label {
     pub host: String,
     /// `None` from the format until a node opens the disk.
     pub slot: Option<Slot>,
+    /// See [`qvol_core::HostInfo::generation`].
+    #[serde(default)]
+    pub generation: u32,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -48,6 +52,28 @@ impl DirectoryContent {
             Err(_) if directory.join(CLUSTER_FILE).exists() => Self::Unlabeled,
             Err(_) => Self::Unused,
         })
+    }
+
+    /// Fails if the disk predates the removal of its host: the cluster has since forgotten the
+    /// deletions that its replicas missed. `default` is the generation of a disk without a label.
+    pub fn check_generation(
+        &self,
+        directory: &Path,
+        identity: &Identity,
+        default: u32,
+    ) -> anyhow::Result<()> {
+        let generation = match self {
+            Self::Labeled(label) => label.generation,
+            Self::Unlabeled => default,
+            Self::Unused => identity.generation,
+        };
+        anyhow::ensure!(
+            generation >= identity.generation,
+            "host {} was removed, and can join again only with empty disks; empty {}",
+            identity.name,
+            directory.display()
+        );
+        Ok(())
     }
 
     pub fn get_slot(&self) -> Option<Slot> {

@@ -162,7 +162,7 @@ mod tests {
     use super::{super::label::Label, *};
 
     fn build_state(host: &str, slot: Option<u8>) -> DirectoryState {
-        let label = Label { host: host.into(), slot: slot.map(Slot) };
+        let label = Label { host: host.into(), slot: slot.map(Slot), generation: 0 };
         DirectoryState::Read(DirectoryContent::Labeled(label))
     }
 

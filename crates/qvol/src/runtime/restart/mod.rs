@@ -24,7 +24,7 @@ use rustix::process::{Signal, getpid, kill_process};
 
 pub use self::control::{Outcome, Request, request_restart};
 use self::inheritance::{FORMAT_VERSION, Inheritance, build_command, copy_listeners};
-use super::listeners;
+use super::{cache_directory::check_feature_level, listeners};
 use crate::config::{Config, NodeConfig};
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -86,6 +86,7 @@ impl Restarter {
         let fixed_settings = list_fixed_settings(credentials, host);
         if let Some(version) = arguments.check_restart {
             ensure!(version == FORMAT_VERSION, "cannot read a restart's state of format {version}");
+            host.map(|host| check_feature_level(host, &credentials.get_identity())).transpose()?;
             println!("{}", fixed_settings.join("\n"));
             std::process::exit(0);
         }

@@ -170,7 +170,9 @@ def write_before_disconnect_takes_effect():
 def write_zeroes_beside_other_connections(variant):
     """The TCP connections of one client write distinct blocks of one region."""
     cluster, results = DevCluster(), []
-    cluster.create_volume(size="1TiB")
+    cluster.run_cli(
+        "volume create disk --size 1TiB --nodes node1,node2,node3 --allow-oversize"
+    )
     address = cluster.get_tcp_address("node1")
     client, *others = [NbdClient(address, "disk+job", 100) for _ in range(7)]
     client.write(client.size - 4096, b"x" * 4096)

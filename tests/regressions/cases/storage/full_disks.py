@@ -79,6 +79,7 @@ def move_off_full_disks():
     """The volume's three hosts are full, and three others are empty."""
     settings = {f"node{number}.capacity": "64MiB" for number in (1, 2, 3)}
     cluster = DevCluster(6, {"wal_size": "8MiB", **settings})
+    cluster.run_cli("rebalance pause")
     cluster.create_volume("disk", ["node1", "node2", "node3"])
     fill_disks(cluster.connect_client())
     for source, target in [("node3", "node4"), ("node2", "node5")]:

@@ -417,9 +417,8 @@ impl Syncer {
         });
         let mut missing: BTreeMap<_, _> =
             missing.map(|it| (get_tombstone_key(*it.0), it)).collect();
-        if !missing.is_empty() {
-            let keys = missing.keys().take(MAX_OPERATION_COUNT).cloned().collect();
-            for tombstone in self.io.execute(StoreRequest::Get(keys)).await?.entries {
+        for keys in Vec::from_iter(missing.keys().cloned()).chunks(MAX_OPERATION_COUNT) {
+            for tombstone in self.io.execute(StoreRequest::Get(keys.to_vec())).await?.entries {
                 missing.remove(&tombstone.key);
             }
         }

@@ -230,3 +230,20 @@ fn restored_resize_of_a_forgotten_volume_is_dropped() {
     cluster.run_for(CONVERGENCE_TIME);
     cluster.assert_converged();
 }
+
+#[test]
+fn returning_host_lists_none_of_the_many_volumes_that_were_deleted_in_its_absence() {
+    let mut cluster = Cluster::new(4);
+    let names = Vec::from_iter((0..2 * MAX_OPERATION_COUNT).map(|index| format!("job{index}")));
+    for name in &names {
+        cluster.create_volume(0, name, &[0, 1, 2]).unwrap();
+    }
+    cluster.wait_until("host 3 lists all", |it| it.get_catalog(3).volumes.len() == names.len());
+    cluster.kill_host(3);
+    for name in &names {
+        cluster.delete_volume(0, name, false).unwrap();
+    }
+    cluster.start_host(3);
+    cluster.wait_until("host 3 has synced", |it| it.get_catalog(3).volumes.len() < names.len());
+    assert_eq!(cluster.get_catalog(3).volumes.len(), 0);
+}

@@ -31,8 +31,8 @@ const VOLUME_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// In the reply to `GET /v1/node`. Release 0.1.0 does not send it.
 pub(crate) const WIRE_VERSION_HEADER: &str = "qvol-wire-version";
 
-type Shared = State<Arc<Service>>;
-type JsonResult<T> = ApiResult<Json<T>>;
+pub(crate) type Shared = State<Arc<Service>>;
+pub(crate) type JsonResult<T> = ApiResult<Json<T>>;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -81,6 +81,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(set_resync_limits))
         .merge(capacity::build_router())
         .merge(disks::build_router())
+        .merge(snapshots::build_router())
         .split_for_parts();
     add_error_responses(&mut document);
     let full =
@@ -153,7 +154,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
 }
 
 /// A query string whose rejection is an [`ApiError`].
-struct Options<T>(T);
+pub(crate) struct Options<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Options<T> {
     type Rejection = ApiError;
@@ -165,7 +166,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Options<T> {
 }
 
 /// The name in the path, and the id in the query string.
-struct Selected(VolumeSelector);
+pub(crate) struct Selected(pub VolumeSelector);
 
 impl<S: Send + Sync> FromRequestParts<S> for Selected {
     type Rejection = ApiError;
@@ -180,7 +181,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Selected {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct IdQuery {
+pub(crate) struct IdQuery {
     /// Selects this volume or none, whichever has the name when the request arrives.
     #[param(value_type = Option<String>)]
     id: Option<VolumeId>,

@@ -16,7 +16,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
-use qvol_core::{GuestName, VolumeSelector};
+use qvol_core::{GuestName, SnapshotSelector, VolumeSelector};
 use qvol_transport::{set_silence_timeout, wire::WIRE_VERSIONS};
 use rustls::{ClientConfig, pki_types::ServerName};
 use serde::{Serialize, de::DeserializeOwned};
@@ -178,6 +178,61 @@ impl Client {
 
     pub fn set_limits(&self, selector: &VolumeSelector, request: LimitsRequest) -> ApiResult<()> {
         self.block_on(commands::set_limits(self, selector, request))
+    }
+
+    pub fn list_all_snapshots(&self) -> ApiResult<Vec<SnapshotReport>> {
+        self.get("/v1/snapshots")
+    }
+
+    /// Fails if no majority answers.
+    pub fn get_confirmed_version(&self, volume: &VolumeSelector) -> ApiResult<VolumeVersion> {
+        self.block_on(snapshot_commands::read_confirmed_version(self, volume))
+    }
+
+    pub fn create_snapshot(
+        &self,
+        volume: &VolumeSelector,
+        request: &SnapshotRequest,
+    ) -> ApiResult<SnapshotReport> {
+        self.block_on(snapshot_commands::create_snapshot(self, volume, request))
+    }
+
+    pub fn delete_snapshot(
+        &self,
+        volume: &VolumeSelector,
+        snapshot: &SnapshotSelector,
+    ) -> ApiResult<SnapshotReport> {
+        self.block_on(snapshot_commands::delete_snapshot(self, volume, snapshot))
+    }
+
+    pub fn revert_to_snapshot(
+        &self,
+        volume: &VolumeSelector,
+        snapshot: &SnapshotSelector,
+        options: RevertRequest,
+    ) -> ApiResult<SnapshotReport> {
+        self.block_on(snapshot_commands::revert_to_snapshot(self, volume, snapshot, options))
+    }
+
+    /// Returns the page that starts at `offset`.
+    pub fn list_changes(
+        &self,
+        snapshot: &SnapshotReport,
+        base: &SnapshotReport,
+        offset: u64,
+    ) -> ApiResult<ChangePage> {
+        let suffix = format!("/snapshots/{}/changes", snapshot.to_selector());
+        let path = format_volume_path(&snapshot.to_volume_selector(), &suffix)?;
+        self.get(&format!("{path}&from={}&offset={offset}", base.to_selector()))
+    }
+
+    /// Deletes the volume if it is unused, and `is_disposable` holds for the version that is deleted.
+    pub fn delete_volume_if(
+        &self,
+        volume: &VolumeSelector,
+        is_disposable: impl Fn(&VolumeVersion) -> bool,
+    ) -> ApiResult<()> {
+        self.block_on(snapshot_commands::delete_volume_if(self, volume, is_disposable))
     }
 
     pub fn get_top(&self, TopQuery { sort, count }: TopQuery) -> ApiResult<TopReport> {

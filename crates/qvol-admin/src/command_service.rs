@@ -38,6 +38,7 @@ impl Service {
             guest_id: None,
             successor: None,
             is_attached: false,
+            snapshots: Vec::new(),
             tail: copies
                 .iter()
                 .map(|(_, it)| (it.version.config_version.epoch.number, it.version.last_index))
@@ -56,6 +57,7 @@ impl Service {
                     successor: writer.successor.as_ref().map(|it| it.name.to_string()),
                     is_attached: !status.frontends.is_empty(),
                     commit_index: status.commit_index,
+                    snapshots: SnapshotReport::list_all(&status.config, Some(&status)),
                     ..unconfirmed
                 };
                 Ok((version, Some(writer.clone())))
@@ -99,6 +101,17 @@ impl CommandTarget for Service {
             RequestedAction::ForceDelete => CommandAction::Delete(DeleteCondition::NoWriter),
             RequestedAction::FenceWriter => CommandAction::FenceWriter,
             RequestedAction::SetLimits(request) => CommandAction::SetLimits((*request).try_into()?),
+            RequestedAction::CreateSnapshot { name } => {
+                CommandAction::CreateSnapshot { name: name.clone() }
+            }
+            RequestedAction::DeleteSnapshot(id) => CommandAction::DeleteSnapshot(*id),
+            RequestedAction::RevertToSnapshot { snapshot, options } => {
+                CommandAction::RevertToSnapshot {
+                    snapshot: *snapshot,
+                    deletes_newer: options.delete_newer,
+                    ignores_absent_readers: options.force,
+                }
+            }
             RequestedAction::Cancel => CommandAction::Cancel,
             RequestedAction::Handover(_) => {
                 CommandAction::Handover { guest_id: derive_guest_id(request) }
@@ -134,7 +147,7 @@ impl CommandTarget for Service {
 
 impl Service {
     /// Leaves out hosts that this node does not know, so that a request makes it dial no other.
-    async fn locate_version(&self, version: &VolumeVersion) -> ApiResult<VolumeLocation> {
+    pub async fn locate_version(&self, version: &VolumeVersion) -> ApiResult<VolumeLocation> {
         let hosts = self.cluster.get_catalog().await?.hosts;
         let nodes = version.nodes.iter().map(|name| NodeId::from_name(name));
         let nodes = nodes.filter(|node| hosts.contains_key(node)).collect();

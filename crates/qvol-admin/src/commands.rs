@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{CommandId, ConfigVersion, VolumeId, VolumeSelector};
+use qvol_core::{CommandId, ConfigVersion, SnapshotId, VolumeId, VolumeSelector};
 use qvol_transport::credentials::Permission;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -14,8 +14,8 @@ use crate::*;
 /// Each takeover, membership step or guest's handshake between the read and the command costs an attempt.
 pub(crate) const MAX_ATTEMPT_COUNT: usize = 8;
 /// A client that has just exited is recorded until its frontend has released it.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
-const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The state of a volume that a command acts on.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -45,6 +45,9 @@ pub struct VolumeVersion {
     /// The epoch and index of the newest write that an answering replica holds, committed or not.
     #[serde(default)]
     pub tail: Option<(u64, u64)>,
+    /// Oldest first. Empty if no majority answered.
+    #[serde(default)]
+    pub snapshots: Vec<SnapshotReport>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -78,6 +81,17 @@ pub enum RequestedAction {
     /// Ends the fences of these clients, which must never run again.
     Unfence(Vec<String>),
     SetLimits(LimitsRequest),
+    /// The snapshot's id is that of the command.
+    CreateSnapshot {
+        name: String,
+    },
+    #[schema(value_type = String)]
+    DeleteSnapshot(SnapshotId),
+    RevertToSnapshot {
+        #[schema(value_type = String)]
+        snapshot: SnapshotId,
+        options: RevertRequest,
+    },
     /// Keeps the command with the same `id` and `expected` from taking effect, and returns its outcome.
     Cancel,
 }

@@ -107,7 +107,7 @@ impl Problem {
             HostUnreachable | PathFailing | HostSlow | HostFull | DiskCopied | MarkerUnwritable
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | ImportBlocked
-            | LeftoverVolume | VolumeDegraded | NodeIsolated | NoLiveSeed | DiskSpaceLow
+            | ImportUnfinished | LeftoverVolume | VolumeDegraded | NodeIsolated | NoLiveSeed | DiskSpaceLow
             | CertificateExpiring | ClockWrong | MajorityInOneRack | MigrationBlocked
             | UntaggedWriter => Severity::Warning,
             VolumeRebuilding | HostDraining | DiskDraining | EmptyHostUnreachable
@@ -145,6 +145,14 @@ pub fn diagnose_volume(volume: &VolumeReport) -> Vec<Problem> {
             format!(
                 "run {nodes} with its disk until the block is repaired, or overwrite the block"
             ),
+        ));
+    }
+    if has_unfinished_import(&volume.snapshots) && volume.frontends.is_empty() {
+        problems.push(Problem::new(
+            ProblemKind::ImportUnfinished,
+            format!("volume {name}"),
+            "its import is unfinished, so no client can open it".into(),
+            format!("repeat `qvol volume import`, or run `qvol volume delete {name}`"),
         ));
     }
     problems.extend(crate::writer_reports::diagnose_writer(volume));

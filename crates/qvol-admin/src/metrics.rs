@@ -342,6 +342,9 @@ fn write_clients(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Resul
         let values = host.volumes.iter().map(|it| (&*it.config.name, get_value(it) as f64));
         writer.write_gauges(name, help, "volume", values.filter(|(_, value)| *value > 0.0))
     };
+    write_gauges("volume_snapshots", "Snapshots of a volume controlled here.", |volume| {
+        volume.config.snapshots.list_snapshots().count()
+    })?;
     write_gauges("volume_fences", "Fenced clients of a volume controlled here.", |volume| {
         volume.config.writer.fences.len()
     })?;

@@ -202,6 +202,9 @@ pub struct VolumeReport {
     pub limits: Option<crate::LimitsReport>,
     /// Null if the controller did not answer, or has had no request recently.
     pub usage: Option<crate::UsageReport>,
+    /// Oldest first.
+    #[serde(default)]
+    pub snapshots: Vec<crate::SnapshotReport>,
     /// Recent takeovers and membership changes, oldest first. Empty in lists.
     pub events: Vec<EventReport>,
 }
@@ -351,6 +354,8 @@ pub enum ProblemKind {
     ReplicaRetained,
     DrainBlocked,
     ImportBlocked,
+    /// `qvol volume import` was interrupted.
+    ImportUnfinished,
     LeftoverVolume,
     VolumeDegraded,
     MajorityInOneRack,

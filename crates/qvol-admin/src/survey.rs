@@ -212,6 +212,7 @@ impl Survey {
             failed_read_count: controller.map_or(0, |status| status.failed_read_count),
             limits: Some(config.limits.into()),
             usage: controller.and_then(|status| status.usage.as_deref()).map(UsageReport::from),
+            snapshots: SnapshotReport::list_all(config, controller),
             events: Vec::new(),
         };
         Some(SurveyedVolume { location, config: Some(config.clone()), report })
@@ -340,6 +341,7 @@ impl Survey {
             failed_read_count: 0,
             limits: None,
             usage: None,
+            snapshots: Vec::new(),
             events: Vec::new(),
         };
         SurveyedVolume { location: location.clone(), config: None, report }

@@ -117,6 +117,23 @@ impl Endpoint {
         }
     }
 
+    /// Returns the arguments that define the TLS credentials for a tool such as `qemu-img`, if it
+    /// needs any, and the options of a block node for `export_name`.
+    pub fn build_qemu_tool_options(&self, export_name: &str) -> (Vec<String>, serde_json::Value) {
+        use serde_json::json;
+        let server = match self {
+            Self::Unix { path } => json!({ "type": "unix", "path": path }),
+            Self::Tcp { host, port, .. } => {
+                json!({ "type": "inet", "host": host, "port": port.to_string(), "keep-alive": true })
+            }
+        };
+        let mut node = json!({ "driver": "nbd", "server": server, "export": export_name });
+        let Some(directory) = self.get_tls_directory() else { return (Vec::new(), node) };
+        node["tls-creds"] = "tls".into();
+        let directory = escape_qemu_option(directory);
+        (vec![format!("--object=tls-creds-x509,id=tls,endpoint=client,dir={directory}")], node)
+    }
+
     fn get_tls_directory(&self) -> Option<&str> {
         match self {
             Self::Unix { .. } => None,

@@ -96,7 +96,8 @@ pub use protocol::session::{
     SessionReport, SessionStatus, Write,
 };
 pub use protocol::snapshots::{
-    ChangeExtent, MAX_SNAPSHOT_COUNT, Snapshot, SnapshotSelector, SnapshotState, SnapshotUsage,
+    ChangeExtent, IMPORT_MARKER, MAX_SNAPSHOT_COUNT, Snapshot, SnapshotSelector, SnapshotState,
+    SnapshotUsage,
 };
 pub use protocol::updates::{GatewayUpdate, ShardUpdate};
 pub use protocol::writer::{

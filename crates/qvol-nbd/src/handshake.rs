@@ -1,13 +1,21 @@
 //! The fixed newstyle handshake.
 
+use std::mem;
+
 use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
-use crate::{Input, MAX_PAYLOAD_BYTES, Output, ProtocolError, Session, wire::*};
+use crate::{
+    Bitmap, Input, MAX_PAYLOAD_BYTES, Output, ProtocolError, Session,
+    contexts::{Queries, get_bitmap_context_id},
+    wire::*,
+};
 
 /// Room for an export name and a few meta context queries, each of the longest legal length.
 const MAX_OPTION_BYTES: usize = 4 * MAX_STRING_BYTES;
 const PREFERRED_BLOCK_BYTES: u32 = 4096;
+/// Precedes the snapshot in an export name.
+pub const SNAPSHOT_SEPARATOR: char = '/';
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TlsPolicy {
@@ -43,7 +51,7 @@ pub enum HandshakeEvent {
     StartTls,
     /// Call [`Handshake::answer_list`].
     List,
-    /// Look up the export of this name, and call [`Handshake::answer_open`].
+    /// Look up the export of this name, and call [`Handshake::answer_open_with_bitmaps`].
     Open(String),
     /// Send the output, and close the connection.
     Abort,
@@ -60,6 +68,12 @@ pub struct Handshake {
     has_structured_replies: bool,
     /// The export for which the client selected `base:allocation`.
     allocation_export: Option<String>,
+    /// The export for which the client selected dirty bitmaps, and their keys.
+    #[serde(default)]
+    bitmap_selection: Option<(String, Vec<u64>)>,
+    /// Those of the option being answered.
+    #[serde(default)]
+    queries: Queries,
     requested_export: String,
 }
 
@@ -76,6 +90,8 @@ impl Handshake {
             option: 0,
             has_structured_replies: false,
             allocation_export: None,
+            bitmap_selection: None,
+            queries: Queries::default(),
             requested_export: String::new(),
         }
     }
@@ -133,9 +149,23 @@ impl Handshake {
         self.put_reply(REP_ACK, &[], output);
     }
 
-    /// Whether the last [`HandshakeEvent::Open`] came from NBD_OPT_INFO, which starts no session.
+    /// Whether the last [`HandshakeEvent::Open`] came from an option that starts no session.
     pub fn is_query(&self) -> bool {
-        self.option == OPT_INFO
+        ![OPT_GO, OPT_EXPORT_NAME].contains(&self.option)
+    }
+
+    /// As [`Handshake::answer_open`], for an export that may have dirty bitmaps.
+    pub fn answer_open_with_bitmaps(
+        &mut self,
+        result: Result<Export, Refusal>,
+        bitmaps: &[Bitmap],
+        output: &mut Output,
+    ) -> Result<Option<Session>, ProtocolError> {
+        if result.is_ok() && [OPT_LIST_META_CONTEXT, OPT_SET_META_CONTEXT].contains(&self.option) {
+            self.answer_queries(bitmaps, output);
+            return Ok(None);
+        }
+        self.answer_open(result, output)
     }
 
     /// Returns a session if the handshake is over, and `None` if more options follow.
@@ -169,8 +199,10 @@ impl Handshake {
             self.put_reply(REP_ACK, &[], output);
         }
         let has_allocation = self.allocation_export.as_ref() == Some(&self.requested_export);
-        Ok((!self.is_query())
-            .then(|| Session::new(export, self.has_structured_replies, has_allocation)))
+        let mut session = Session::new(export, self.has_structured_replies, has_allocation);
+        let selection = self.bitmap_selection.clone().filter(|it| it.0 == self.requested_export);
+        session.bitmap_keys = selection.map(|(_, keys)| keys).unwrap_or_default();
+        Ok((!self.is_query()).then_some(session))
     }
 
     fn get_transmission_flags(&self, export: Export) -> u16 {
@@ -209,7 +241,7 @@ impl Handshake {
         }
         // A selection that fails still replaces the earlier one.
         if self.option == OPT_SET_META_CONTEXT {
-            self.allocation_export = None;
+            (self.allocation_export, self.bitmap_selection) = (None, None);
         }
         let data = data.ok_or((REP_ERR_TOO_BIG, "the option's data exceeds 16 KiB"))?;
         match self.option {
@@ -241,7 +273,7 @@ impl Handshake {
         }
         // What was negotiated in plaintext may have been forged.
         self.has_structured_replies = false;
-        self.allocation_export = None;
+        (self.allocation_export, self.bitmap_selection) = (None, None);
         self.is_encrypted = true;
         self.put_reply(REP_ACK, &[], output);
         Ok(HandshakeEvent::StartTls)
@@ -252,23 +284,44 @@ impl Handshake {
         Ok(HandshakeEvent::Open(self.requested_export.clone()))
     }
 
-    /// Every export has the same one context, so the export is not looked up.
+    /// Only a snapshot has dirty bitmaps, so no other export is looked up.
     fn handle_meta_context(&mut self, data: &[u8], output: &mut Output) -> OptionResult {
         let is_selection = self.option == OPT_SET_META_CONTEXT;
         if is_selection && !self.has_structured_replies {
             return Err((REP_ERR_INVALID, "negotiate structured replies first"));
         }
-        let (name, queries) = parse_meta_context_option(data).ok_or(MALFORMED)?;
-        let is_wildcard = queries.is_empty() || queries.contains(&&b"base:"[..]);
-        if queries.contains(&ALLOCATION_CONTEXT) || (is_wildcard && !is_selection) {
-            let id = if is_selection { ALLOCATION_CONTEXT_ID } else { 0 };
-            self.put_reply(REP_META_CONTEXT, &[&id.to_be_bytes(), ALLOCATION_CONTEXT], output);
-            if is_selection {
-                self.allocation_export = Some(name.to_owned());
+        let (name, texts) = parse_meta_context_option(data).ok_or(MALFORMED)?;
+        self.queries = Queries { is_selection, texts: texts.into_iter().map(Vec::from).collect() };
+        let event = self.request_export(Some(name))?;
+        if name.contains(SNAPSHOT_SEPARATOR) && self.queries.may_match_bitmap() {
+            return Ok(event);
+        }
+        self.answer_queries(&[], output);
+        Ok(HandshakeEvent::Answered)
+    }
+
+    fn answer_queries(&mut self, bitmaps: &[Bitmap], output: &mut Output) {
+        let queries = mem::take(&mut self.queries);
+        let put_context = |id: u32, name: &[u8], output: &mut Output| {
+            let id = if queries.is_selection { id } else { 0 };
+            self.put_reply(REP_META_CONTEXT, &[&id.to_be_bytes(), name], output);
+        };
+        if queries.matches_allocation() {
+            put_context(ALLOCATION_CONTEXT_ID, ALLOCATION_CONTEXT, output);
+        }
+        let mut keys = Vec::new();
+        for bitmap in bitmaps {
+            if let Some(name) = queries.match_bitmap(bitmap) {
+                put_context(get_bitmap_context_id(keys.len()), name.as_bytes(), output);
+                keys.push(bitmap.key);
             }
         }
         self.put_reply(REP_ACK, &[], output);
-        Ok(HandshakeEvent::Answered)
+        if queries.is_selection {
+            let export = &self.requested_export;
+            self.allocation_export = queries.matches_allocation().then(|| export.clone());
+            self.bitmap_selection = Some((export.clone(), keys));
+        }
     }
 
     fn put_error(&self, reply: u32, text: &str, output: &mut Output) -> Result<(), ProtocolError> {

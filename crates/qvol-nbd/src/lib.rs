@@ -5,13 +5,15 @@
 #![forbid(unsafe_code)]
 
 mod buffers;
+mod contexts;
 mod handshake;
 mod reply;
 mod request;
 pub mod wire;
 
 pub use buffers::{INPUT_CAPACITY, Input, Output, SavedBuffers, get_zeroes};
-pub use handshake::{Export, Handshake, HandshakeEvent, Refusal, TlsPolicy};
+pub use contexts::{Bitmap, Context};
+pub use handshake::{Export, Handshake, HandshakeEvent, Refusal, SNAPSHOT_SEPARATOR, TlsPolicy};
 pub use reply::{Errno, Extent, ReadSegment};
 pub use request::{Command, Decoded, Request, RequestHeader, Session};
 

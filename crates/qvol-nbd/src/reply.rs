@@ -2,7 +2,7 @@
 
 use bytes::{BufMut, Bytes};
 
-use crate::{Output, RequestHeader, Session, wire::*};
+use crate::{Output, RequestHeader, Session, contexts::get_bitmap_context_id, wire::*};
 
 /// The most extents in one block status reply. The client asks again for the rest.
 pub const MAX_EXTENT_COUNT: usize = 8192;
@@ -96,23 +96,59 @@ impl Session {
         extents: impl IntoIterator<Item = Extent>,
         output: &mut Output,
     ) {
-        let max_count = if request.flags & CMD_FLAG_REQ_ONE != 0 { 1 } else { MAX_EXTENT_COUNT };
-        let mut merged: Vec<Extent> = Vec::new();
-        for extent in extents.into_iter().filter(|extent| extent.length > 0) {
-            let is_full = merged.len() == max_count;
-            match merged.last_mut() {
-                Some(last) if last.is_hole == extent.is_hole => last.length += extent.length,
-                _ if is_full => break,
-                _ => merged.push(extent),
-            }
+        let extents = (extents.into_iter()).map(|extent| {
+            (extent.length, if extent.is_hole { STATE_HOLE | STATE_ZERO } else { 0 })
+        });
+        let is_last = self.bitmap_keys.is_empty();
+        put_status_chunk(request, ALLOCATION_CONTEXT_ID, is_last, extents, output);
+    }
+
+    /// As [`Session::put_extents`], for the dirty bitmap at `context_index` of
+    /// [`Session::list_contexts`]. Each extent is a length, and whether it is dirty.
+    pub fn put_dirty_extents(
+        &self,
+        request: &RequestHeader,
+        context_index: usize,
+        extents: impl IntoIterator<Item = (u64, bool)>,
+        output: &mut Output,
+    ) {
+        let index = context_index - usize::from(self.has_allocation_context);
+        let extents = (extents.into_iter())
+            .map(|(length, is_dirty)| (length, if is_dirty { STATE_DIRTY } else { 0 }));
+        let is_last = index + 1 == self.bitmap_keys.len();
+        put_status_chunk(request, get_bitmap_context_id(index), is_last, extents, output);
+    }
+}
+
+/// Each extent is a length and its flags.
+fn put_status_chunk(
+    request: &RequestHeader,
+    context_id: u32,
+    is_last: bool,
+    extents: impl Iterator<Item = (u64, u32)>,
+    output: &mut Output,
+) {
+    let max_count = if request.flags & CMD_FLAG_REQ_ONE != 0 { 1 } else { MAX_EXTENT_COUNT };
+    let mut merged: Vec<(u64, u32)> = Vec::new();
+    for (length, flags) in extents.filter(|(length, _)| *length > 0) {
+        let is_full = merged.len() == max_count;
+        match merged.last_mut() {
+            Some((last_length, last_flags)) if *last_flags == flags => *last_length += length,
+            _ if is_full => break,
+            _ => merged.push((length, flags)),
         }
-        let length = 4 + 8 * merged.len() as u64;
-        put_chunk_header(request, REPLY_TYPE_BLOCK_STATUS, true, length, output);
-        output.tail.put_u32(ALLOCATION_CONTEXT_ID);
-        for extent in merged {
-            output.tail.put_u32(extent.length as u32);
-            output.tail.put_u32(if extent.is_hole { STATE_HOLE | STATE_ZERO } else { 0 });
-        }
+    }
+    put_chunk_header(
+        request,
+        REPLY_TYPE_BLOCK_STATUS,
+        is_last,
+        4 + 8 * merged.len() as u64,
+        output,
+    );
+    output.tail.put_u32(context_id);
+    for (length, flags) in merged {
+        output.tail.put_u32(length as u32);
+        output.tail.put_u32(flags);
     }
 }
 

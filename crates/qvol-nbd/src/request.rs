@@ -4,8 +4,8 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Errno, Export, Input, MAX_PAYLOAD_BYTES, ProtocolError, get_zeroes, reply::MAX_EXTENT_COUNT,
-    wire::*,
+    Context, Errno, Export, Input, MAX_PAYLOAD_BYTES, ProtocolError, get_zeroes,
+    reply::MAX_EXTENT_COUNT, wire::*,
 };
 
 /// A request as the client sent it, which the functions that reply take back.
@@ -83,14 +83,29 @@ pub enum Decoded {
 pub struct Session {
     export: Export,
     pub(crate) has_structured_replies: bool,
-    has_allocation_context: bool,
+    pub(crate) has_allocation_context: bool,
+    /// The selected dirty bitmaps.
+    #[serde(default)]
+    pub(crate) bitmap_keys: Vec<u64>,
     /// An admitted write whose payload is incomplete.
     partial_write: Option<RequestHeader>,
 }
 
 impl Session {
     pub fn new(export: Export, has_structured_replies: bool, has_allocation_context: bool) -> Self {
-        Self { export, has_structured_replies, has_allocation_context, partial_write: None }
+        Self {
+            export,
+            has_structured_replies,
+            has_allocation_context,
+            bitmap_keys: Vec::new(),
+            partial_write: None,
+        }
+    }
+
+    /// Returns the selected contexts, in the order in which a block status is answered.
+    pub fn list_contexts(&self) -> impl Iterator<Item = Context> {
+        let bitmaps = self.bitmap_keys.iter().map(|&key| Context::Bitmap { key });
+        self.has_allocation_context.then_some(Context::Allocation).into_iter().chain(bitmaps)
     }
 
     /// Decodes the next request. Before it allocates anything for a request, it asks `admit`, with
@@ -114,7 +129,7 @@ impl Session {
         let data_bytes = match command {
             Command::Read | Command::Write(_) => header.length as usize,
             Command::AllocateZeroes => get_zeroes(header.length.into()).len(),
-            Command::BlockStatus => 8 * MAX_EXTENT_COUNT,
+            Command::BlockStatus => 8 * MAX_EXTENT_COUNT * self.list_contexts().count(),
             _ => 0,
         };
         if !admit(data_bytes) {
@@ -190,7 +205,7 @@ impl Session {
             CMD_TRIM => (Command::Discard, 0),
             CMD_WRITE_ZEROES if has_flag(CMD_FLAG_NO_HOLE) => (Command::AllocateZeroes, zero_flags),
             CMD_WRITE_ZEROES => (Command::Discard, zero_flags),
-            CMD_BLOCK_STATUS if self.has_allocation_context => {
+            CMD_BLOCK_STATUS if self.list_contexts().next().is_some() => {
                 (Command::BlockStatus, CMD_FLAG_REQ_ONE)
             }
             _ => return Command::Invalid(Errno::Invalid, "the command was not negotiated"),

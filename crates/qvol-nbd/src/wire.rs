@@ -73,7 +73,10 @@ pub const REPLY_TYPE_ERROR: u16 = 1 << 15 | 1;
 
 pub const STATE_HOLE: u32 = 1 << 0;
 pub const STATE_ZERO: u32 = 1 << 1;
+/// In a dirty bitmap's context, as QEMU's `docs/interop/nbd.rst` defines it.
+pub const STATE_DIRTY: u32 = 1 << 0;
 
+pub const DIRTY_BITMAP_PREFIX: &str = "qemu:dirty-bitmap:";
 pub const ALLOCATION_CONTEXT: &[u8] = b"base:allocation";
 /// The server's choice of id for [`ALLOCATION_CONTEXT`].
 pub const ALLOCATION_CONTEXT_ID: u32 = 1;

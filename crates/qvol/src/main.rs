@@ -1,5 +1,6 @@
 //! The `qvol` binary: the command line, the wiring of a node, and the local cluster.
 
+mod backup;
 mod commands;
 mod config;
 mod credentials;
@@ -35,6 +36,8 @@ enum Command {
     Top(commands::top::TopArgs),
     /// Create, inspect and change volumes
     Volume(commands::volume::VolumeArgs),
+    /// Create, list, delete, revert to, compare and export snapshots
+    Snapshot(commands::snapshot::SnapshotArgs),
     /// List and maintain hosts
     Host(commands::host::HostArgs),
     /// List, add, drain and remove the disks of hosts
@@ -91,6 +94,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Status(arguments) => arguments.run(&load_config()?),
         Command::Top(arguments) => arguments.run(&load_config()?),
         Command::Volume(arguments) => arguments.run(&load_config()?),
+        Command::Snapshot(arguments) => arguments.run(&load_config()?),
         Command::Host(arguments) => arguments.run(&load_config()?),
         Command::Disk(arguments) => arguments.run(&load_config()?),
         Command::Df(arguments) => arguments.run(&load_config()?),

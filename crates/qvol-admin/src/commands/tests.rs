@@ -52,6 +52,7 @@ impl CommandTarget for ScriptedTarget {
             successor: None,
             is_attached: false,
             tail: None,
+            snapshots: Vec::new(),
             commit_index: 0,
         })
     }

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::{ConfigVersion, Epoch, LogIndex, SnapshotId, VolumeConfig};
 
 pub const MAX_SNAPSHOT_COUNT: usize = 32;
+/// The name of the empty snapshot that a volume has until `qvol volume import` has filled it.
+/// Meanwhile, NBD serves the volume only to a client with this tag.
+pub const IMPORT_MARKER: &str = "qvol-unfinished-import";
 /// Each revert can add a range, which stays in the config until every member has purged it.
 const MAX_DEAD_RANGE_COUNT: usize = 64;
 

@@ -13,7 +13,7 @@ use super::{
     ExportPolicy,
     budget::Account,
     listener::Accepted,
-    negotiation::{Negotiation, Step, Target},
+    negotiation::{Description, Negotiation, Step, Target},
     requests::{Departure, Requests, Wait},
     resets::{AddressPair, get_address_pair},
     stream::Stream,
@@ -273,12 +273,12 @@ impl Connection {
         }
     }
 
-    /// Answers the option that asked for the volume. `result` has its size in bytes.
+    /// Answers the option that asked for the volume.
     pub fn finish_open(
         &mut self,
         id: ConnectionId,
         volume: Option<VolumeId>,
-        result: Result<u64, Refusal>,
+        result: Result<Description, Refusal>,
         account: Account,
         node: &mut Gateway,
         policy: &ExportPolicy,
@@ -286,7 +286,7 @@ impl Connection {
         let Phase::Negotiating(negotiation) = &mut self.phase else {
             return Err(io::Error::other("the node opened a connection twice").into());
         };
-        match negotiation.answer_open(result, policy, &mut self.output) {
+        match negotiation.answer_open(result, &self.target, policy, &mut self.output) {
             Ok(Some(session)) => {
                 self.phase = Phase::Serving(Box::new(Requests::new(id, volume, session, account)));
                 self.waited_seconds = 0;

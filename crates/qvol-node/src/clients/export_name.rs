@@ -2,9 +2,11 @@
 
 use std::str::FromStr;
 
-use qvol_core::{ClientName, VolumeSelector, validate_name};
+use qvol_core::{ClientName, SnapshotSelector, VolumeSelector, validate_name};
+use qvol_nbd::SNAPSHOT_SEPARATOR;
 
-const FORMS: &str = "NAME[:VOLUME_ID][+TAG], NAME@ID or NAME:VOLUME_ID@ID[+N]";
+const FORMS: &str =
+    "NAME[:VOLUME_ID][+TAG], NAME@ID, NAME:VOLUME_ID@ID[+N] or NAME[:VOLUME_ID]/SNAPSHOT[:ID]";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExportName {
@@ -12,6 +14,8 @@ pub struct ExportName {
     pub client: ClientName,
     /// Only of a [`ClientName::Plain`].
     pub tag: Option<String>,
+    /// Only of a [`ClientName::Plain`] without a tag.
+    pub snapshot: Option<SnapshotSelector>,
 }
 
 impl ExportName {
@@ -23,7 +27,7 @@ impl ExportName {
 
 impl From<VolumeSelector> for ExportName {
     fn from(volume: VolumeSelector) -> Self {
-        Self { volume, client: ClientName::Plain, tag: None }
+        Self { volume, client: ClientName::Plain, tag: None, snapshot: None }
     }
 }
 
@@ -36,21 +40,20 @@ impl FromStr for ExportName {
 }
 
 fn parse_export(text: &str) -> Result<ExportName, String> {
+    if let Some((volume, snapshot)) = text.split_once(SNAPSHOT_SEPARATOR) {
+        let volume = VolumeSelector::parse(volume)?;
+        return Ok(ExportName { snapshot: Some(snapshot.parse()?), ..volume.into() });
+    }
     let (volume, guest) = split_suffix(text, '@');
     let (volume, tag) = if guest.is_none() { split_suffix(volume, '+') } else { (volume, None) };
-    let (name, id) = split_suffix(volume, ':');
-    [name].into_iter().chain(tag).try_for_each(validate_name)?;
-    let parse_id = |id: &str| {
-        (id.parse().ok().filter(|_| id.len() == 16 && !id.starts_with('+')))
-            .ok_or_else(|| format!("invalid volume id {id:.80?}: use 16 hexadecimal digits"))
-    };
-    let volume = VolumeSelector { name: name.to_owned(), id: id.map(parse_id).transpose()? };
+    tag.into_iter().try_for_each(validate_name)?;
+    let volume = VolumeSelector::parse(volume)?;
     let client = match guest {
         None => ClientName::Plain,
         Some(guest) if volume.id.is_some() => ClientName::Guest(guest.parse()?),
         Some(id) => validate_name(id).map(|()| ClientName::Proxied(id.to_owned()))?,
     };
-    Ok(ExportName { volume, client, tag: tag.map(str::to_owned) })
+    Ok(ExportName { volume, client, tag: tag.map(str::to_owned), snapshot: None })
 }
 
 fn split_suffix(text: &str, separator: char) -> (&str, Option<&str>) {
@@ -77,7 +80,10 @@ mod tests {
             ("vm:00000000000000ff@a+7", id, build_guest(7), None),
         ] {
             let volume = VolumeSelector { name: "vm".into(), id };
-            assert_eq!(text.parse(), Ok(ExportName { volume, client, tag: tag.map(String::from) }));
+            assert_eq!(
+                text.parse(),
+                Ok(ExportName { volume, client, tag: tag.map(String::from), snapshot: None })
+            );
         }
     }
 
@@ -86,6 +92,11 @@ mod tests {
         for text in [
             "",
             ":@",
+            "vm/",
+            "vm/a/b",
+            "vm@a/b",
+            "vm/a+b",
+            "vm/a:ff",
             "vm@",
             "vm:",
             "vm+",

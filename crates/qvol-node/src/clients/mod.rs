@@ -42,7 +42,7 @@ use self::{
     connection::{CloseReason, Connection, Phase, Readiness},
     identity::ProcessTable,
     listener::{Accepted, Listener, ListenerSocket},
-    negotiation::{Step, Target},
+    negotiation::{Description, Step, Target},
     requests::Requests,
     resets::Resets,
     turns::Turns,
@@ -236,15 +236,21 @@ impl Clients {
         node: &mut Gateway,
     ) {
         let Some(index) = self.find_connection(id) else { return };
-        let Target { volume: selector, client, .. } = &self.connections[index].target;
-        let size_bytes = result.map(|opened| opened.size_bytes).or_else(|error| {
-            // QEMU retries a refused reconnection for all of its `reconnect-delay`. Only a reply to
-            // a request tells it that the volume is gone.
-            let deleted = selector.id.filter(|_| error == OpenError::DeletedVolume);
-            (deleted.and_then(|volume| node.find_deleted_size(volume, client)))
-                .ok_or_else(|| Refusal::Unknown(format!("volume \"{selector}\": {error}")))
-        });
-        self.answer_open(id, result.ok().map(|opened| opened.volume), size_bytes, node);
+        let target = &self.connections[index].target;
+        let Target { volume: selector, client, snapshot, .. } = target;
+        let description = result.map_or_else(
+            |error| {
+                // QEMU retries a refused reconnection for all of its `reconnect-delay`. Only a reply to
+                // a request tells it that the volume is gone.
+                let deleted =
+                    selector.id.filter(|_| error == OpenError::DeletedVolume && snapshot.is_none());
+                (deleted.and_then(|volume| node.find_deleted_size(volume, client)))
+                    .map(|size_bytes| Description { size_bytes, ..Description::default() })
+                    .ok_or_else(|| Refusal::Unknown(format!("volume \"{selector}\": {error}")))
+            },
+            |opened| target.describe(opened, node),
+        );
+        self.answer_open(id, result.ok().map(|opened| opened.volume), description, node);
     }
 
     /// Answers [`qvol_core::Event::Refused`].
@@ -256,7 +262,7 @@ impl Clients {
         &mut self,
         id: ConnectionId,
         volume: Option<VolumeId>,
-        result: Result<u64, Refusal>,
+        result: Result<Description, Refusal>,
         node: &mut Gateway,
     ) {
         let Some(index) = self.find_connection(id) else { return };
@@ -445,7 +451,11 @@ impl Clients {
         self.open_count += 1;
         let id = ConnectionId(self.open_count << INDEX_BITS | index as u64);
         negotiation.step = Step::Opening(id);
-        node.open_connection(id, target.volume.clone(), target.client.clone(), target.tag.clone());
+        let (volume, client) = (target.volume.clone(), target.client.clone());
+        match target.snapshot.clone() {
+            Some(snapshot) => node.open_snapshot(id, volume, snapshot, client.peer),
+            None => node.open_connection(id, volume, client, target.tag.clone()),
+        }
     }
 
     fn find_connection(&self, id: ConnectionId) -> Option<usize> {

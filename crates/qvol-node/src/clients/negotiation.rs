@@ -2,9 +2,13 @@
 
 use std::{io, sync::Arc};
 
-use qvol_core::{ClientId, ClientName, ConnectionId, Gateway, Peer, VolumeSelector};
+use qvol_core::{
+    ClientId, ClientName, ConnectionId, Gateway, IMPORT_MARKER, OpenedVolume, Peer, Snapshot,
+    SnapshotSelector, VolumeSelector,
+};
 use qvol_nbd::{
-    Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal, Session, TlsPolicy,
+    Bitmap, Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal, Session,
+    TlsPolicy,
 };
 use rustls::ServerConfig;
 use serde::{Deserialize, Serialize};
@@ -31,16 +35,52 @@ pub struct Target {
     pub volume: VolumeSelector,
     pub client: ClientId,
     pub tag: Option<String>,
+    #[serde(default)]
+    pub snapshot: Option<SnapshotSelector>,
+}
+
+/// What a handshake tells the client about its target.
+#[derive(Default)]
+pub struct Description {
+    pub size_bytes: u64,
+    /// One for each earlier snapshot that the target can be compared with.
+    pub bitmaps: Vec<Bitmap>,
 }
 
 impl Target {
-    pub fn new(peer: &Peer, ExportName { volume, client: name, tag }: ExportName) -> Self {
+    pub fn new(
+        peer: &Peer,
+        ExportName { volume, client: name, tag, snapshot }: ExportName,
+    ) -> Self {
         let peer = match (peer, &name) {
             // The process may be a proxy, whose exit proves nothing.
             (Peer::Process(process), ClientName::Proxied(_)) => Peer::Boot(process.boot_id.clone()),
             _ => peer.clone(),
         };
-        Self { volume, client: ClientId { name, peer }, tag }
+        Self { volume, client: ClientId { name, peer }, tag, snapshot }
+    }
+
+    /// Refuses a volume whose import is unfinished, except to the importer.
+    pub fn describe(&self, opened: OpenedVolume, node: &Gateway) -> Result<Description, Refusal> {
+        let snapshots = node.get_snapshots(opened.volume).into_iter();
+        let snapshots = Vec::from_iter(snapshots.flat_map(|state| state.list_snapshots()));
+        if snapshots.iter().any(|snapshot| snapshot.name == IMPORT_MARKER)
+            && self.tag.as_deref() != Some(IMPORT_MARKER)
+        {
+            return Err(Refusal::Forbidden(format!(
+                "the import of volume {} is unfinished; wait for `qvol volume import`, or repeat it",
+                self.volume.name
+            )));
+        }
+        let is_target =
+            |snapshot: &&Snapshot| Some(snapshot.id) == opened.snapshot && !snapshot.is_incomplete;
+        let earlier = &snapshots[..snapshots.iter().position(is_target).unwrap_or(0)];
+        let bitmaps = earlier.iter().filter(|base| !base.is_incomplete).map(|base| Bitmap {
+            name: base.name.clone(),
+            alias: format!("{}:{}", base.name, base.id),
+            key: base.id.0,
+        });
+        Ok(Description { size_bytes: opened.size_bytes, bitmaps: bitmaps.collect() })
     }
 }
 
@@ -103,10 +143,11 @@ impl Negotiation {
             return Err(Refusal::Forbidden(format!("this socket does not serve volume {name:?}")));
         }
         let is_remote = matches!(self.peer, Peer::Address(_));
-        self.allows_multi_connection = policy.is_read_only || export.has_shared_group(is_remote);
-        // NBD_OPT_INFO only asks for the size, and must not take a guest's role.
+        self.allows_multi_connection =
+            policy.is_read_only || export.snapshot.is_some() || export.has_shared_group(is_remote);
+        // A query only asks for the size or the contexts, and must not take a guest's role.
         if self.handshake.is_query() {
-            export = ExportName::from(export.volume);
+            export = ExportName { snapshot: export.snapshot, ..export.volume.into() };
         }
         Ok(Target::new(&self.peer, export))
     }
@@ -117,20 +158,24 @@ impl Negotiation {
         stream.start_tls(self.tls_config.clone().ok_or(io::Error::other("TLS is not configured"))?)
     }
 
-    /// Answers the option that asked for a volume, with its size in bytes. Returns a session if the
-    /// handshake is over.
+    /// Answers the option that asked for `target`. Returns a session if the handshake is over.
     pub fn answer_open(
         &mut self,
-        result: Result<u64, Refusal>,
+        result: Result<Description, Refusal>,
+        target: &Target,
         policy: &ExportPolicy,
         output: &mut Output,
     ) -> Result<Option<Session>, ProtocolError> {
         self.step = Step::Options;
-        let build_export = |size_bytes| Export {
-            size_bytes,
-            is_read_only: policy.is_read_only,
-            allows_multi_connection: self.allows_multi_connection,
-        };
-        self.handshake.answer_open(result.map(build_export), output)
+        let mut bitmaps = Vec::new();
+        let result = result.map(|description| {
+            bitmaps = description.bitmaps;
+            Export {
+                size_bytes: description.size_bytes,
+                is_read_only: policy.is_read_only || target.snapshot.is_some(),
+                allows_multi_connection: self.allows_multi_connection,
+            }
+        });
+        self.handshake.answer_open_with_bitmaps(result, &bitmaps, output)
     }
 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use qvol_core::{
     BLOCK_SIZE, ConnectionId, Gateway, IoError, IoReply, IoRequest, LoopMetrics, RequestMetrics,
-    Segment, VolumeId, flow::MAX_LIGHT_BYTES,
+    Segment, SnapshotId, VolumeId, flow::MAX_LIGHT_BYTES,
 };
 use qvol_nbd::{
-    Command, Decoded, Errno, Extent, Input, Output, ProtocolError, ReadSegment, Request,
+    Command, Context, Decoded, Errno, Extent, Input, Output, ProtocolError, ReadSegment, Request,
     RequestHeader, Session, get_zeroes, wire,
 };
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,8 @@ struct PendingRequest {
     charged_bytes: usize,
     /// The end of a write-zeroes that is still to be submitted as data.
     unwritten_zero_bytes: u64,
+    /// The context that a block status is waiting for.
+    context_index: usize,
 }
 
 /// Why decoding stopped.
@@ -265,8 +267,13 @@ impl Requests {
     ) {
         let (offset, length) = (header.offset, u64::from(header.length));
         let charged_bytes = data_bytes + REQUEST_OVERHEAD_BYTES;
-        let mut pending =
-            PendingRequest { header, start_time: now, charged_bytes, unwritten_zero_bytes: 0 };
+        let mut pending = PendingRequest {
+            header,
+            start_time: now,
+            charged_bytes,
+            unwritten_zero_bytes: 0,
+            context_index: 0,
+        };
         let request = match command {
             _ if self.volume.is_none() => {
                 self.charged_bytes -= charged_bytes;
@@ -281,7 +288,9 @@ impl Requests {
             Command::Read => IoRequest::Read { offset, length },
             Command::Write(data) => IoRequest::Write { offset, data },
             Command::Discard => IoRequest::Zero { offset, length },
-            Command::BlockStatus => IoRequest::Extents { offset, length },
+            Command::BlockStatus => pending
+                .build_status_query(&self.session)
+                .expect("a block status is valid only with a context"),
             Command::AllocateZeroes => {
                 pending.unwritten_zero_bytes = length;
                 pending.take_zero_write()
@@ -317,6 +326,11 @@ impl Requests {
         if result.is_ok() && pending.unwritten_zero_bytes > 0 {
             return Some(pending.take_zero_write());
         }
+        if let Ok(reply) = &result
+            && let Some(query) = pending.put_status(reply, &self.session, output)
+        {
+            return Some(query);
+        }
         let PendingRequest { header, start_time, charged_bytes, .. } =
             self.pending.remove(cookie as usize);
         self.charged_bytes -= charged_bytes;
@@ -341,13 +355,7 @@ impl Requests {
                 });
                 self.session.put_data(&header, segments, output);
             }
-            Ok(IoReply::Extents(extents)) => {
-                let extents = extents
-                    .into_iter()
-                    .map(|extent| Extent { length: extent.length, is_hole: extent.is_zero });
-                self.session.put_extents(&header, extents, output);
-            }
-            Ok(IoReply::Changes(_)) => unreachable!("no NBD command compares snapshots"),
+            Ok(IoReply::Extents(_) | IoReply::Changes(_)) => {}
             Err(error) => {
                 self.session.put_error(&header, convert_error(error), &error.to_string(), output);
             }
@@ -357,6 +365,37 @@ impl Requests {
 }
 
 impl PendingRequest {
+    fn build_status_query(&self, session: &Session) -> Option<IoRequest> {
+        let (offset, length) = (self.header.offset, u64::from(self.header.length));
+        Some(match session.list_contexts().nth(self.context_index)? {
+            Context::Allocation => IoRequest::Extents { offset, length },
+            Context::Bitmap { key } => IoRequest::Changes { offset, length, base: SnapshotId(key) },
+        })
+    }
+
+    /// If `reply` answers one context of a block status, queues it and returns the next one's query.
+    fn put_status(
+        &mut self,
+        reply: &IoReply,
+        session: &Session,
+        output: &mut Output,
+    ) -> Option<IoRequest> {
+        match reply {
+            IoReply::Extents(extents) => {
+                let extents =
+                    extents.iter().map(|it| Extent { length: it.length, is_hole: it.is_zero });
+                session.put_extents(&self.header, extents, output);
+            }
+            IoReply::Changes(extents) => {
+                let extents = extents.iter().map(|it| (it.length, it.is_changed));
+                session.put_dirty_extents(&self.header, self.context_index, extents, output);
+            }
+            IoReply::Written | IoReply::Data(_) => return None,
+        }
+        self.context_index += 1;
+        self.build_status_query(session)
+    }
+
     fn take_zero_write(&mut self) -> IoRequest {
         let end = self.header.offset + u64::from(self.header.length);
         let offset = end - self.unwritten_zero_bytes;
@@ -405,6 +444,7 @@ mod tests {
                 start_time: Duration::ZERO,
                 charged_bytes: 0,
                 unwritten_zero_bytes: length.into(),
+                context_index: 0,
             };
             let mut end = start;
             while pending.unwritten_zero_bytes > 0 {

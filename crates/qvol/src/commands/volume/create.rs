@@ -1,6 +1,9 @@
 //! `qvol volume create`.
 
-use qvol_admin::{ApiError, Client, CreateOutcome, CreateRequest, ErrorKind, MAX_CREATE_BATCH};
+use qvol_admin::{
+    ApiError, Client, CreateOutcome, CreateRequest, ErrorKind, MAX_CREATE_BATCH, VolumeReport,
+    has_unfinished_import,
+};
 
 use crate::commands::admin::*;
 
@@ -19,6 +22,9 @@ pub struct CreateArgs {
     /// Create NAME-1 to NAME-N
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100_000))]
     count: Option<u32>,
+    /// Succeed if the volume exists, and has at least this size
+    #[arg(long)]
+    if_not_exists: bool,
 }
 
 impl CreateArgs {
@@ -33,7 +39,11 @@ impl CreateArgs {
                 client,
                 output,
                 &name.as_str().into(),
-                format!("created {name} ({size})"),
+                if self.if_not_exists {
+                    format!("{name} exists")
+                } else {
+                    format!("created {name} ({size})")
+                },
             );
         };
         let names: Vec<String> = (1..=count).map(|number| format!("{name}-{number}")).collect();
@@ -73,6 +83,25 @@ impl CreateArgs {
             }
         }
         bar.finish_and_clear();
+        let is_refused =
+            |error: &mut ApiError| self.if_not_exists && error.kind == ErrorKind::Refused;
+        for CreateOutcome { name, error } in &mut outcomes {
+            if let Some(refusal) = error.take_if(is_refused) {
+                *error = client
+                    .get_volume(name)
+                    .map_or(Some(refusal), |it| self.check_existing(&it).err());
+            }
+        }
         Ok(outcomes)
+    }
+
+    fn check_existing(&self, volume: &VolumeReport) -> Result<(), ApiError> {
+        let cause = match volume.size_bytes {
+            0 => "none of its hosts answers".to_owned(),
+            _ if has_unfinished_import(&volume.snapshots) => "its import is unfinished".to_owned(),
+            size_bytes if size_bytes < self.size => format!("has only {}", format_size(size_bytes)),
+            _ => return Ok(()),
+        };
+        Err(ApiError::refused(format!("the volume {} exists, but {cause}", volume.name)))
     }
 }

@@ -1,16 +1,12 @@
 //! The QEMU options and libvirt XML that `uri`, `handover` and `migrate` print.
 
-use std::{
-    path::{Path, PathBuf},
-    process::Command,
-};
+use std::process::Command;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use qvol_admin::{Bus, Client, Endpoint, GuestDisk, GuestExport};
 use qvol_core::NameKind;
-use qvol_transport::credentials::Role;
 
-use crate::config::Config;
+use crate::commands::endpoint::EndpointArgs;
 
 /// The first libvirt whose schema has `<reconnect>` for NBD disks.
 const LIBVIRT_RECONNECT_VERSION: (u32, u32) = (9, 2);
@@ -33,19 +29,8 @@ enum BusArgument {
 
 #[derive(clap::Args)]
 pub struct DiskArgs {
-    /// Connect to this node [default: the first that answers, which on a host is its own]
-    #[arg(long, value_name = "NAME")]
-    node: Option<String>,
-    /// Use the node's TCP listener instead of its Unix socket
-    #[arg(long)]
-    tcp: bool,
-    /// Use TLS, with the nbd-client certificate in this directory [default: credentials/nbd-client,
-    /// or no TLS if the node has `nbd_allowed_networks`]
-    #[arg(long, value_name = "DIR", requires = "tcp")]
-    tls_directory: Option<PathBuf>,
-    /// Use this Unix socket, such as that of `qvol attach`
-    #[arg(long, value_name = "PATH", conflicts_with_all = ["node", "tcp"])]
-    socket: Option<PathBuf>,
+    #[command(flatten)]
+    pub endpoint: EndpointArgs,
     /// The guest's disk controller
     #[arg(long, value_enum, default_value = "virtio")]
     bus: BusArgument,
@@ -107,25 +92,6 @@ impl DiskArgs {
             guest_export: disk.export,
         })
     }
-
-    pub fn find_endpoint(&self, config: &Config, client: &Client) -> anyhow::Result<Endpoint> {
-        if let Some(socket) = &self.socket {
-            return Ok(Endpoint::Unix { path: format_absolute_path(socket)? });
-        }
-        let node = self.node.clone().map_or_else(|| client.get_node(), Ok)?;
-        let listeners = client.get_nbd_listeners(&node)?;
-        if let Some(path) = listeners.socket.filter(|_| !self.tcp) {
-            return Ok(Endpoint::Unix { path });
-        }
-        let is_tls_required = config.get_node(&node).nbd_allowed_networks.is_empty();
-        let tls_directory = (self.tls_directory.clone())
-            .or_else(|| is_tls_required.then(|| config.get_credentials_directory(Role::NbdClient)));
-        let tls_directory = tls_directory.as_deref().map(format_absolute_path).transpose()?;
-        (listeners.address.and_then(|address| Endpoint::parse_tcp(&address, tls_directory)))
-            .with_context(|| {
-                format!("{node} has no TCP listener for NBD; set `nbd_listen` in its config")
-            })
-    }
 }
 
 /// Asks only about a recovered volume, because a host that is down delays the answer.
@@ -136,11 +102,6 @@ fn read_original_name(client: &Client, export: &GuestExport) -> anyhow::Result<O
     }
     let volume = client.get_selected_volume(&export.to_selector());
     Ok(volume.with_context(|| format!("cannot print the options of {export}"))?.original_name)
-}
-
-fn format_absolute_path(path: &Path) -> anyhow::Result<String> {
-    let text = std::path::absolute(path)?.into_os_string().into_string();
-    text.map_err(|_| anyhow!("the path {} is not UTF-8", path.display()))
 }
 
 fn read_libvirt_version() -> Option<(u32, u32)> {

@@ -12,11 +12,12 @@ mod show;
 mod uri;
 mod writer;
 
+use anyhow::Context;
 use qvol_admin::Client;
 use qvol_core::{VolumeId, VolumeSelector};
 
 use super::admin::*;
-use crate::{config::Config, credentials::connect_client};
+use crate::{backup::import::ImportArgs, config::Config, credentials::connect_client};
 
 #[derive(clap::Args)]
 pub struct VolumeArgs {
@@ -44,6 +45,8 @@ impl SelectorArgs {
 enum VolumeCommand {
     /// Create volumes, and return when they are writable
     Create(create::CreateArgs),
+    /// Create a volume from an image file or a chain of backups
+    Import(ImportArgs),
     /// List the volumes, from the nodes' own reports
     List(list::ListArgs),
     /// Show a volume's state, limits, load, replicas, and recent epochs and membership changes
@@ -54,7 +57,7 @@ enum VolumeCommand {
     Resize(resize::ResizeArgs),
     /// Limit a volume's requests or bytes a second, or set its weight. Other values stay
     Set(limits::SetArgs),
-    /// Delete a volume and its data
+    /// Delete volumes, with their data and snapshots
     Delete(delete::DeleteArgs),
     /// Move a replica to another host, without the store
     Move(moving::MoveArgs),
@@ -75,6 +78,17 @@ impl VolumeArgs {
         let (client, output) = (connect_client(config)?, self.output);
         match self.command {
             VolumeCommand::Create(arguments) => arguments.run(&client, output),
+            VolumeCommand::Import(arguments) => {
+                let (name, file) = (&arguments.name, arguments.file.display());
+                let (volume, format) = (arguments.import_image(config, &client))
+                    .with_context(|| format!("cannot import {name}"))?;
+                print_change(
+                    &client,
+                    output,
+                    &volume,
+                    format!("imported {name} from {file} ({format})"),
+                )
+            }
             VolumeCommand::List(arguments) => arguments.run(&client, output),
             VolumeCommand::Show(volume) => {
                 let report = client.get_selected_volume(&volume.to_selector())?;

@@ -2,10 +2,13 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use qvol_admin::{ReplicaReport, ReplicaRole, ReplicaState, VolumeReport, diagnose_volume};
+use qvol_admin::{
+    ReplicaReport, ReplicaRole, ReplicaState, VolumeReport, diagnose_volume, has_unfinished_import,
+};
 
 use crate::commands::{
     admin::*,
+    snapshot::format_snapshots,
     status::{format_problem, format_resync},
     top::{format_limits, format_usage},
 };
@@ -27,13 +30,18 @@ pub fn format_list(volumes: &[VolumeReport]) -> String {
                 volume.replicas.iter().filter_map(|it| it.allocated_bytes).max(),
                 format_size,
             ),
-            format_variant(volume.state),
+            format_state(volume),
             format_optional(volume.controller.as_ref(), String::clone),
             format_optional(volume.writer.as_ref(), String::clone),
             replicas.join(", "),
         ]
     });
     format_table(["NAME", "SIZE", "USED", "STATE", "CONTROLLER", "WRITER", "REPLICAS"], rows)
+}
+
+fn format_state(volume: &VolumeReport) -> String {
+    let remark = if has_unfinished_import(&volume.snapshots) { " (import unfinished)" } else { "" };
+    format_variant(volume.state) + remark
 }
 
 fn format_volume_size(volume: &VolumeReport) -> String {
@@ -75,7 +83,7 @@ pub fn format_volume(volume: &VolumeReport) -> String {
     let fields = [
         ("Name", format!("{} (id {})", volume.name, volume.id)),
         ("Size", format_volume_size(volume)),
-        ("State", format_variant(volume.state) + &age.unwrap_or_default()),
+        ("State", format_state(volume) + &age.unwrap_or_default()),
         ("Epoch", format!("{}, generation {}", volume.epoch, volume.generation)),
         ("Controller", format_optional(volume.controller.as_ref(), String::clone)),
         ("Writer", format_optional(volume.writer.as_ref(), String::clone)),
@@ -98,6 +106,7 @@ pub fn format_volume(volume: &VolumeReport) -> String {
         format_table(["REPLICA", "ROLE", "STATE", "DISK", "ALLOCATED", "RESYNC"], replicas),
     ];
     sections.extend(format_clients(volume));
+    sections.extend((!volume.snapshots.is_empty()).then(|| format_snapshots(&volume.snapshots)));
     sections.extend(volume.usage.as_ref().map(format_usage));
     if !volume.events.is_empty() {
         let events = volume.events.iter().map(|event| {

@@ -67,7 +67,7 @@ impl UriArgs {
         let guest = GuestName { id, suffix: 0 };
         let export = GuestExport { volume_name: volume.name, volume_id, guest };
 
-        let endpoint = self.disk.find_endpoint(config, client)?;
+        let endpoint = self.disk.endpoint.find_endpoint(config, client)?;
         let tool_export = match (&self.client_id, &endpoint) {
             (Some(client_id), _) => format!("{selector}@{client_id}"),
             // The tag lets a tool write through several connections.

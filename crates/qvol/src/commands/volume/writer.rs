@@ -56,7 +56,7 @@ impl HandoverArgs {
             return hand_over_domain(client, output, path, selector.as_ref());
         }
         let selector = selector.context("name a volume, or pass --domain")?;
-        let endpoint = self.disk.find_endpoint(config, client)?;
+        let endpoint = self.disk.endpoint.find_endpoint(config, client)?;
         let export = client.hand_over_volume(&selector)?;
         let volume = output.json.then(|| client.get_selected_volume(&export.to_selector()));
         let report = HandoverReport {
@@ -142,7 +142,7 @@ impl MigrateArgs {
             "--from names the volume {}, and not {selector}",
             source.to_selector()
         );
-        let endpoint = self.disk.find_endpoint(config, client)?;
+        let endpoint = self.disk.endpoint.find_endpoint(config, client)?;
         let export = client.declare_migration(&source)?;
         if export == source {
             eprintln!("note: no guest runs as {source}, so its options are unchanged");

@@ -1,0 +1,127 @@
+//! Runs `qemu-img` and `qemu-io`, and ends them when the command is interrupted.
+
+use std::{
+    ffi::OsStr,
+    io::{BufRead, BufReader, Read, Seek},
+    os::unix::process::CommandExt,
+    process::{Command, Stdio},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc::{self, RecvTimeoutError},
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use crate::commands::admin::create_progress_bar;
+
+const INTERRUPTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_ERROR_BYTES: u64 = 1000;
+
+pub struct Tools {
+    is_interrupted: Arc<AtomicBool>,
+}
+
+impl Tools {
+    /// From now on a signal only fails the current step, so that the caller can clean up. A second
+    /// SIGINT ends the process.
+    pub fn new() -> anyhow::Result<Self> {
+        let is_interrupted = Arc::<AtomicBool>::default();
+        signal_hook::flag::register_conditional_default(SIGINT, is_interrupted.clone())?;
+        // Under `nohup`, the command must outlive its terminal.
+        let hangup = (!is_ignored(SIGHUP)).then_some(SIGHUP);
+        for signal in [SIGINT, SIGTERM].into_iter().chain(hangup) {
+            signal_hook::flag::register(signal, is_interrupted.clone())?;
+        }
+        Ok(Self { is_interrupted })
+    }
+
+    pub fn check_interruption(&self) -> anyhow::Result<()> {
+        ensure!(!self.is_interrupted.load(Ordering::Relaxed), "interrupted by a signal");
+        Ok(())
+    }
+
+    /// Returns the standard output.
+    pub fn run_qemu_img(&self, arguments: &[&dyn AsRef<OsStr>]) -> anyhow::Result<String> {
+        self.run_command(Command::new("qemu-img").args(arguments), |_| {})
+    }
+
+    /// Runs `qemu-img convert` from an image of `size_bytes` into one that exists and reads as zeroes.
+    pub fn convert_image(
+        &self,
+        arguments: &[&dyn AsRef<OsStr>],
+        size_bytes: u64,
+    ) -> anyhow::Result<()> {
+        let bar = create_progress_bar(size_bytes, "{percent}%")?;
+        let mut command = Command::new("qemu-img");
+        command.args(["convert", "-p", "-n", "--target-is-zero", "-m16"]).args(arguments);
+        let result = self.run_command(&mut command, |record| {
+            // Such as `    (12.50/100%)`.
+            let percentage = record.split(['(', '/']).nth(1).and_then(|it| it.parse::<f64>().ok());
+            percentage.inspect(|it| bar.set_position((size_bytes as f64 * it / 100.0) as u64));
+        });
+        bar.finish_and_clear();
+        result.map(drop)
+    }
+
+    /// Returns the standard output, and passes each part that ends in `\r` to `on_record`.
+    pub fn run_command(
+        &self,
+        command: &mut Command,
+        mut on_record: impl FnMut(&str),
+    ) -> anyhow::Result<String> {
+        self.check_interruption()?;
+        let program = command.get_program().display().to_string();
+        let mut error_file = std::fs::File::from(rustix::fs::memfd_create(
+            "stderr",
+            rustix::fs::MemfdFlags::CLOEXEC,
+        )?);
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(error_file.try_clone()?);
+        // SAFETY: the closure makes one system call, and allocates nothing.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let mut child = (command.spawn())
+            .with_context(|| format!("cannot run {program}; install QEMU's tools (qemu-utils)"))?;
+        let records = BufReader::new(child.stdout.take().context("no pipe")?).split(b'\r');
+        let (sender, receiver) = mpsc::sync_channel(1);
+        thread::spawn(move || records.map_while(Result::ok).try_for_each(|it| sender.send(it)));
+        let mut output = String::new();
+        loop {
+            if self.check_interruption().is_err() {
+                child.kill()?;
+            }
+            match receiver.recv_timeout(INTERRUPTION_POLL_INTERVAL) {
+                Ok(record) => {
+                    let record = String::from_utf8_lossy(&record);
+                    on_record(&record);
+                    output += &record;
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+        }
+        let status = child.wait()?;
+        self.check_interruption()?;
+        let mut error = Vec::new();
+        error_file.rewind()?;
+        error_file.take(MAX_ERROR_BYTES).read_to_end(&mut error)?;
+        let error = String::from_utf8_lossy(&error);
+        let error =
+            if error.is_empty() { output.lines().next().unwrap_or_default() } else { &error };
+        ensure!(status.success(), "{program} failed ({status}): {}", error.trim());
+        Ok(output)
+    }
+}
+
+fn is_ignored(signal: i32) -> bool {
+    // SAFETY: zeroes are a valid `sigaction`, and a null new action only reads the current one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action);
+        action.sa_sigaction == libc::SIG_IGN
+    }
+}

@@ -9,6 +9,7 @@ import load_scenarios
 import membership_scenarios
 import node_scenarios
 import recovery_scenarios
+import snapshot_scenarios
 import writer_scenarios
 from nemesis import Nemesis
 
@@ -61,6 +62,7 @@ OPERATOR_SCENARIOS: list[Scenario] = [
     command_scenarios.recreate_volume,
     command_scenarios.recreate_under_guest,
     command_scenarios.delay_delete,
+    snapshot_scenarios.snapshot_through_faults,
     recovery_scenarios.delay_recovery,
     recovery_scenarios.recover_volume,
     disk_scenarios.move_directories,

@@ -107,9 +107,9 @@ impl Problem {
             HostUnreachable | PathFailing | HostSlow | HostFull | DiskCopied | MarkerUnwritable
             | DiskUnavailable | ListenerClosed | ReplacementSuspended | StoreUnavailable
             | WriterDisplaced | TooManyFences | ReplicaRetained | DrainBlocked | ImportBlocked
-            | ImportUnfinished | LeftoverVolume | VolumeDegraded | NodeIsolated | NoLiveSeed | DiskSpaceLow
-            | CertificateExpiring | ClockWrong | MajorityInOneRack | MigrationBlocked
-            | UntaggedWriter => Severity::Warning,
+            | ImportUnfinished | LeftoverVolume | VolumeDegraded | NodeIsolated | NoLiveSeed
+            | DiskSpaceLow | CertificateExpiring | ClockWrong | MajorityInOneRack
+            | MigrationBlocked | UntaggedWriter => Severity::Warning,
             VolumeRebuilding | HostDraining | DiskDraining | EmptyHostUnreachable
             | MigrationDeclared => Severity::Info,
         };

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use qvol_admin::{
-    ApiError, Client, CreateRequest, Endpoint, ErrorKind, SnapshotReport, SnapshotRequest,
-    VolumeVersion, has_unfinished_import,
+    ApiError, Client, CreateRequest, Endpoint, ErrorKind, ResizeRequest, SnapshotReport,
+    SnapshotRequest, VolumeVersion, has_unfinished_import,
 };
 use qvol_core::{IMPORT_MARKER, VolumeSelector};
 use serde_json::json;
@@ -28,6 +28,9 @@ pub struct ImportArgs {
     /// Read any backing or data file that the image names, unchecked
     #[arg(long)]
     trust_references: bool,
+    /// Accept a size above both 256 GiB and ten times the largest disk
+    #[arg(long)]
+    allow_oversize: bool,
     /// Put a replica on each of these hosts, and place the others by rack and free space
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     nodes: Vec<String>,
@@ -51,7 +54,8 @@ impl ImportArgs {
         let endpoint = self.endpoint.find_endpoint(config, client)?;
         let marker = self.create_marked_volume(client)?;
         let volume = marker.to_volume_selector();
-        let result = (client.resize_volume(&volume, size_bytes).map_err(anyhow::Error::from))
+        let request = ResizeRequest { size_bytes, allow_oversize: self.allow_oversize };
+        let result = (client.resize_volume(&volume, request).map_err(anyhow::Error::from))
             .and_then(|()| copy_image(&tools, &image, &endpoint, &volume));
         if let Err(error) = result {
             return Err(error.context(match client.delete_volume(&volume, true) {
@@ -101,8 +105,12 @@ impl ImportArgs {
 
     fn create_volume(&self, client: &Client) -> Result<(), ApiError> {
         let (names, nodes) = (vec![self.name.clone()], self.nodes.clone());
-        let outcomes =
-            client.create_volumes(&CreateRequest { names, size_bytes: SECTOR_BYTES, nodes })?;
+        let outcomes = client.create_volumes(&CreateRequest {
+            names,
+            size_bytes: SECTOR_BYTES,
+            allow_oversize: false,
+            nodes,
+        })?;
         outcomes.into_iter().find_map(|outcome| outcome.error).map_or(Ok(()), Err)
     }
 }

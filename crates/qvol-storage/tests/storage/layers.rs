@@ -7,6 +7,7 @@ use qvol_core::{
     BLOCK_BYTES, BlockContent, BlockRun, LIVE_CUT, Layers, LogIndex, MAX_CUT_COUNT, Query,
     QueryResult, ReplicaId, Storage, StorageError,
 };
+use qvol_storage::FileId;
 use rangemap::{RangeMap, RangeSet};
 
 use crate::{
@@ -359,5 +360,30 @@ fn import_keeps_both_layers_of_a_replica_that_gets_a_cut() {
         }
     }
     assert_eq!(harness.get_import_progress(FIRST), None);
+    assert_clean(&mut harness);
+}
+
+#[test]
+fn start_from_an_older_checkpoint_restores_no_reverted_write() {
+    let mut harness = create_harness(MIB);
+    write_blocks(&mut harness, FIRST, 0..8, 1);
+    let cut = add_cut(&mut harness);
+    write_blocks(&mut harness, FIRST, 0..8, 2);
+    harness.checkpoint();
+    let backup = harness.get_disk().clone();
+    let versions = RangeSet::from_iter(Some(cut + 1..get_commit_index(&harness) + 1));
+    harness.set_layers(FIRST, Layers::new([cut], RangeSet::new(), versions.clone()));
+    harness.run_until(|harness| harness.get_purged_versions(FIRST) == versions);
+    set_cuts(&mut harness, &[cut]);
+
+    // The WAL has the release and the layers that forget it. The older tree has the reverted versions.
+    let mut harness =
+        harness.restart(|disk| disk.restore_files(&backup, |file| file != FileId::Wal));
+    assert_eq!(harness.damaged, []);
+    assert_content(&mut harness, 0..8, LIVE_CUT, Some(1));
+    harness.checkpoint();
+    let mut harness = harness.restart(|_| {});
+    assert_content(&mut harness, 0..8, LIVE_CUT, Some(1));
+    assert_eq!(harness.get_layer_bytes(FIRST), [8 * BLOCK_BYTES, 0]);
     assert_clean(&mut harness);
 }

@@ -86,7 +86,11 @@ impl Gateway {
     pub(super) fn maintain_standalone_controllers(&mut self, round: u64) {
         for volume in Vec::from_iter(self.controllers.keys().copied()) {
             self.publish_status(volume);
-            if !self.frontend.has_session(volume) {
+            let controller = self.controllers.get_mut(&volume);
+            // The owner's node comes first, because a member would only pass the volume on to it.
+            if !self.frontend.has_session(volume)
+                && !controller.is_some_and(|it| it.invite_owner_once(&mut self.context))
+            {
                 self.hand_over_controller(volume, round as usize);
             }
         }

@@ -139,6 +139,26 @@ fn the_controller_follows_the_writer_between_frontends() {
     });
 }
 
+#[test]
+fn an_unused_frontend_passes_the_controller_to_the_writer_in_one_takeover() {
+    for node in [A, B, C, D] {
+        run_scenario(|cluster| {
+            let client = attach_with_controller(cluster, F);
+            // After these failovers, the return delay outlasts the frontend's session.
+            for _ in 0..3 {
+                cluster.restart(F);
+                cluster.read_via(F, X);
+            }
+            cluster.remove_client(client);
+            let epoch_count = cluster.count_epochs(VOLUME);
+            let writer = cluster.attach_writer(node);
+            cluster.write(writer, X);
+            cluster.wait_for_controller(node);
+            assert_eq!(cluster.count_epochs(VOLUME), epoch_count + 1);
+        });
+    }
+}
+
 /// A and C hold a write that B lacks. The frontend and every host lose power, and C is rolled back with
 /// its markers. Returns whether C finds that out before it votes, if only `hosts` start before it.
 fn is_rollback_noticed(is_b_off: bool, is_forwarding: bool, hosts: &[NodeIndex]) -> bool {

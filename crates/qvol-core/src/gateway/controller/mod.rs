@@ -168,6 +168,11 @@ impl Controller {
             || self.get_followers().iter().any(|follower| follower.is_intact_again(context))
     }
 
+    /// See [`Sessions::invite_owner_once`].
+    pub fn invite_owner_once(&mut self, context: &mut Context) -> bool {
+        self.sessions.invite_owner_once(context, self.replication.get_group())
+    }
+
     /// Returns the nodes that could take over from this one, the best first.
     pub fn list_successors(&self, context: &Context) -> Vec<NodeId> {
         let is_successor =

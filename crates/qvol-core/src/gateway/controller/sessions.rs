@@ -68,12 +68,20 @@ pub(super) struct Sessions {
     predecessor: Option<NodeId>,
     started_at: Duration,
     invited_at: Option<Duration>,
+    /// Whether [`Self::invite_owner_once`] has sent its invitation.
+    has_invited_owner: bool,
 }
 
 impl Sessions {
     pub fn new(previous_epoch: Epoch, now: Duration) -> Self {
         let predecessor = (previous_epoch.number > 0).then_some(previous_epoch.node);
-        Self { sessions: BTreeMap::new(), predecessor, started_at: now, invited_at: None }
+        Self {
+            sessions: BTreeMap::new(),
+            predecessor,
+            started_at: now,
+            invited_at: None,
+            has_invited_owner: false,
+        }
     }
 
     /// Whether frontends may not have found this controller and reported their clients yet.
@@ -211,8 +219,23 @@ impl Sessions {
         self.send_message(context, group, id, ControllerMessage::Status(status));
     }
 
-    /// The controller belongs on the node that the writer, or else the sole reader, prefers.
-    fn should_invite(&self, context: &Context, group: &Group, id: SessionId) -> bool {
+    /// Invites the node that the owner prefers, without the return delay. Returns whether it did.
+    pub fn invite_owner_once(&mut self, context: &mut Context, group: &Group) -> bool {
+        let owner =
+            self.sessions.keys().copied().find(|id| self.prefers_other_node(context, group, *id));
+        let Some((id, config)) =
+            owner.zip(group.get_committed_config()).filter(|_| !self.has_invited_owner)
+        else {
+            return false;
+        };
+        (self.has_invited_owner, self.invited_at) = (true, Some(context.now));
+        let status = SessionStatus { config: config.clone(), is_invitation: true };
+        self.send_message(context, group, id, ControllerMessage::Status(status));
+        true
+    }
+
+    /// The controller belongs on the node that the owner prefers: the writer, or else the sole reader.
+    fn prefers_other_node(&self, context: &Context, group: &Group, id: SessionId) -> bool {
         let Some(session) = self.sessions.get(&id) else { return false };
         let config = group.get_config();
         let is_owner = match config.writer.get_holder_session() {
@@ -222,6 +245,17 @@ impl Sessions {
                     && context.get_elapsed(session.opened_at) >= READER_SETTLE_TIME
             }
         };
+        is_owner
+            && session.is_open()
+            && session.report.preferred_controller.is_some_and(|node| {
+                // Its next pause would cause the next failover.
+                node != context.id
+                    && !(config.failover_streak > 0 && has_paused_recently(context, group, node))
+            })
+    }
+
+    fn should_invite(&self, context: &Context, group: &Group, id: SessionId) -> bool {
+        let config = group.get_config();
         // On an overloaded host, the first writes after a failover take longer than `RETURN_DELAY`.
         let min_delay = if context.is_overloaded { OVERLOADED_RETURN_DELAY } else { RETURN_DELAY };
         let return_delay = match config.failover_streak {
@@ -232,14 +266,8 @@ impl Sessions {
         };
         // The whole fleet may be starting. A second takeover would then delay the first writes.
         let is_starting = context.is_restarted && context.now < STARTUP_GRACE;
-        is_owner
+        self.prefers_other_node(context, group, id)
             && !(is_starting && config.failover_streak > 0)
-            && session.is_open()
-            && session.report.preferred_controller.is_some_and(|node| {
-                // Its next pause would cause the next failover.
-                node != context.id
-                    && !(config.failover_streak > 0 && has_paused_recently(context, group, node))
-            })
             && group.is_settled()
             && context.get_elapsed(self.started_at) >= return_delay
             && self.invited_at.is_none_or(|at| context.get_elapsed(at) >= INVITATION_INTERVAL)

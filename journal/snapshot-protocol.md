@@ -44,7 +44,16 @@ The three `base_read` schedules came from clones that read their parent's replic
 Three more scenarios cover leases, chunks and repairs. Each of the 14 fails with its rule disabled. `read_checks_epoch_only` also needs the storage's
 own check of the cut disabled. `base_read_by_id` then fails on the command's outcome, since no replica is asked for a snapshot by id.
 
+## The model with these departures
+
+The model was changed to match: a snapshot sequence in messages, a minimum in requests, commands that compare the config version, dead ranges without an age, and no pins.
+It passed 300,000 random seeds and 100,000 mutations of its schedules. Without the sequence check on entries, reads or repairs, or without a command's comparison, it fails
+within 3,200 mutations. Without the check on chunks it passed 20,000, so only the simulator's scenario shows that one to be needed.
+
 ## What the random runs found
 
 Seed 1629 on the engine brought reverted writes back. A replica started from an older checkpoint, and replayed the release of a range and the config that forgot it,
 but not the purge between them. The scrub then spread those versions. The engine now keeps a range released until its own checkpoint has purged it.
+
+Seeds 2350 and 3119 had two takeovers without a fault, for a reason other than snapshots. A frontend that no longer used a volume passed its controller to any member,
+which then passed it on to the writer's node. The frontend now invites the writer's node first, and asks the members from the next lease round on.

@@ -40,7 +40,7 @@ pub use options::{EngineOptions, MIN_WAL_BYTES};
 pub use simulated_disk::{DeviceCosts, SectorDefect, SimulatedDisk, SimulatedDiskOptions};
 
 /// The version in a data directory's `format` file. It also covers the values of records.
-pub const DIRECTORY_VERSION: u32 = 8;
+pub const DIRECTORY_VERSION: u32 = 9;
 /// The version of WAL batches.
 pub const FORMAT_VERSION: u32 = 4;
 /// The version of checkpoints. Those of versions 1, 2 and 4 describe sparse files.

@@ -43,6 +43,19 @@ fn scrape_node_with_every_fault() -> String {
     fleet.add_volume("fine", [0, 1, 2]);
     fleet.add_volume("busy", [0, 1, 2]);
     fleet.get_controller("busy").usage = Some(build_usage(20, 4096));
+    let busy_config = std::sync::Arc::make_mut(&mut fleet.get_controller("busy").config);
+    let mut state = serde_json::json!(busy_config.snapshots);
+    state["snapshots"] = serde_json::json!([qvol_core::Snapshot {
+        id: qvol_core::SnapshotId(1),
+        name: "monday".into(),
+        config_version: busy_config.version,
+        unix_time: 0,
+        size_bytes: busy_config.size_bytes,
+        cut: 0,
+        is_deleted: false,
+        is_incomplete: false,
+    }]);
+    busy_config.snapshots = serde_json::from_value(state).unwrap();
     fleet.get_host(0).certificate_expiries.push(qvol_core::CertificateExpiry {
         role: "etcd-client".into(),
         name: "cert.pem".into(),
@@ -68,6 +81,7 @@ fn list_metric_names(text: &str) -> BTreeSet<&str> {
 fn only_volumes_in_use_or_with_a_fault_have_series() {
     let text = scrape_node_with_every_fault();
     assert_contains(&text, r#"qvol_volume_bytes_total{volume="busy",operation="write"} 81920"#);
+    assert_contains(&text, r#"qvol_volume_snapshots{volume="busy"} 1.0"#);
     let lines = text.lines().filter(|line| !line.contains(r#"volume="busy""#));
     let volume_series: Vec<&str> = lines.filter(|line| line.contains("volume=")).collect();
     let expected = [

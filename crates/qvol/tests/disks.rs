@@ -194,8 +194,35 @@ fn copied_disks_are_declared_exact_one_by_one() {
     assert_eq!(list_lost_slots(&cluster), [0, 0]);
 }
 
+fn read_table(path: &Path) -> Option<Value> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
+
 #[test]
-fn added_disk_is_added_again_with_its_data_after_the_table_is_lost() {
+fn changes_of_the_disks_outlast_a_lost_or_outdated_table() {
+    let cluster = start_cluster("10m");
+    let table_path = cluster.get_cache_directory("node1").join("disks.json");
+    let old_table = fs::read(&table_path).unwrap();
+    let (paths, added_path) =
+        (cluster.get_node("node1").data_dirs, cluster.get_directory().join("added"));
+    cluster.run(&["disk", "add", "node1", added_path.to_str().unwrap()]);
+    cluster.run(&["disk", "drain", "node1", "1"]);
+    cluster.run(&["disk", "drain", "node1", "0"]);
+    cluster.run(&["disk", "remove", "node1", "0"]);
+    wait_until("the backups are current", || {
+        [&paths[1], &added_path]
+            .iter()
+            .all(|it| read_table(&it.join("disks.json")) == read_table(&table_path))
+    });
+    for content in [&b"damaged"[..], &old_table] {
+        restart_node(&cluster, || fs::write(&table_path, content).unwrap());
+        wait_for_disks(&cluster, &["1 draining 0", "2 up 4"]);
+    }
+    check_data(&cluster);
+}
+
+#[test]
+fn added_disk_is_added_again_with_its_data_after_the_table_and_its_backups_are_lost() {
     let cluster = start_cluster("10m");
     let path = cluster.get_directory().join("added");
     let add_disk = || cluster.run_json(&["disk", "add", "node1", path.to_str().unwrap()]);
@@ -204,7 +231,11 @@ fn added_disk_is_added_again_with_its_data_after_the_table_is_lost() {
     cluster.run(&["disk", "drain", "node1", "0"]);
     wait_for_disks(&cluster, &["0 draining 0", "1 draining 0", "2 up 4"]);
     let table_path = cluster.get_cache_directory("node1").join("disks.json");
-    restart_node(&cluster, || fs::write(table_path, "damaged").unwrap());
+    let paths = cluster.get_node("node1").data_dirs;
+    restart_node(&cluster, || {
+        fs::write(table_path, "damaged").unwrap();
+        paths.iter().for_each(|it| fs::write(it.join("disks.json"), "damaged").unwrap());
+    });
     let disk = add_disk();
     assert_eq!((&disk["slot"], &disk["replica_count"]), (&2.into(), &4.into()));
     check_data(&cluster);

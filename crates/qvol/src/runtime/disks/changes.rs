@@ -3,7 +3,7 @@
 use std::{
     path::{Component, Path, PathBuf},
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, bail, ensure};
@@ -47,7 +47,9 @@ impl DiskManager {
     }
 
     /// Keeps `table` only if it can be saved.
-    fn replace_table(&mut self, table: DiskTable) -> anyhow::Result<()> {
+    fn replace_table(&mut self, mut table: DiskTable) -> anyhow::Result<()> {
+        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        table.version = unix_time.max(table.version.saturating_add(1));
         let old_table = std::mem::replace(&mut self.set.table, table);
         self.save_table().inspect_err(|_| self.set.table = old_table)
     }
@@ -77,12 +79,10 @@ impl DiskManager {
 
     fn remove_disk(&mut self, slot: Slot) -> anyhow::Result<()> {
         self.set_mode(slot, DiskMode::Removed)?;
-        let table = &self.set.table;
-        self.directories.retain(|path, state| {
+        let table = self.set.table.clone();
+        self.retain_directories(|path, state| {
             *state != DirectoryState::Assigned(slot) && table.find_slot(path).is_some()
         });
-        self.errors.retain(|path, _| self.directories.contains_key(path));
-        self.unsettled_paths.retain(|path| self.directories.contains_key(path));
         // A hung disk never closes.
         let shards = self.shards.clone();
         thread::Builder::new().name("disk-task".into()).spawn(move || shards.stop_shard(slot))?;

@@ -3,6 +3,7 @@
 //! One thread does that, and touches only the state directory. A data directory can hang, so each
 //! access to one has its own thread.
 
+mod backups;
 mod changes;
 pub mod label;
 mod table;
@@ -21,6 +22,7 @@ use qvol_node::{MarkerOptions, ShardError, Shards};
 use qvol_transport::credentials::Identity;
 
 use self::{
+    backups::{BackupState, read_backup},
     label::DirectoryContent,
     table::{Directories, DirectoryState, DiskTable},
 };
@@ -28,7 +30,7 @@ use super::{
     cache_directory::get_cache_directory,
     disk::{DataDirectory, Pinning},
 };
-use crate::{config::NodeConfig, files};
+use crate::config::NodeConfig;
 
 const TABLE_FILE: &str = "disks.json";
 /// Between two reads of a directory that has no shard. A read that takes longer counts as hung.
@@ -36,7 +38,9 @@ const READ_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_EVENT_COUNT: usize = 256;
 
 enum Event {
-    Read(PathBuf, io::Result<DirectoryContent>),
+    /// The table is the directory's backup.
+    Read(PathBuf, io::Result<DirectoryContent>, Option<DiskTable>),
+    BackedUp(Slot, BackupState),
     Started(Slot, Result<(), ShardError>),
     /// The shard tries again by itself.
     Unavailable(Slot, String),
@@ -98,6 +102,8 @@ impl DiskSet {
                 .map(|it| (it.clone(), DirectoryState::Reading))
                 .collect(),
             saved_table: None,
+            backups: BTreeMap::new(),
+            is_table_missing: self.table.entries.values().all(|it| it.is_provisional),
             reading_paths: BTreeSet::new(),
             preparing_path: None,
             errors: BTreeMap::new(),
@@ -124,7 +130,7 @@ fn load_table(config: &NodeConfig, identity: &Identity) -> DiskTable {
         if error.kind() != io::ErrorKind::NotFound {
             tracing::warn!(
                 path = %path.display(), %error,
-                "ignoring the table of disks; repeat `qvol disk add` for each that the config lacks"
+                "ignoring the table of disks, and using its backups in the data directories"
             );
         }
         DiskTable::default()
@@ -134,6 +140,9 @@ fn load_table(config: &NodeConfig, identity: &Identity) -> DiskTable {
 struct DiskManager {
     set: DiskSet,
     saved_table: Option<DiskTable>,
+    backups: BTreeMap<Slot, BackupState>,
+    /// The start found none in the state directory.
+    is_table_missing: bool,
     directories: Directories,
     /// Each has a thread that reads its label.
     reading_paths: BTreeSet<PathBuf>,
@@ -165,6 +174,9 @@ impl DiskManager {
                     }
                 }
                 self.start_reads();
+                for state in self.backups.values_mut().filter(|it| **it == BackupState::Failed) {
+                    *state = BackupState::Unknown;
+                }
             }
             self.assign_slots();
             self.publish_disks();
@@ -177,13 +189,15 @@ impl DiskManager {
             }
             // The labels make up for a table that is outdated, and the marker reports the directory.
             _ = self.save_table();
+            self.start_backups();
         }
     }
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Read(path, result) => {
+            Event::Read(path, result, backup) => {
                 self.reading_paths.remove(&path);
+                backup.inspect(|backup| self.restore_backup(backup));
                 let Some(state) = self.directories.get_mut(&path) else { return };
                 match result {
                     _ if matches!(state, DirectoryState::Assigned(_)) => {}
@@ -197,6 +211,7 @@ impl DiskManager {
                     }
                 }
             }
+            Event::BackedUp(slot, state) => _ = self.backups.insert(slot, state),
             Event::Started(slot, result) => self.finish_start(slot, result),
             Event::Unavailable(slot, error) => {
                 self.errors.extend(self.find_path(slot).map(|path| (path, error)));
@@ -214,7 +229,10 @@ impl DiskManager {
     fn finish_start(&mut self, slot: Slot, result: Result<(), ShardError>) {
         let Some(path) = self.find_path(slot) else { return };
         self.unsettled_paths.remove(&path);
-        let Err(error) = result else { return drop(self.errors.remove(&path)) };
+        let Err(error) = result else {
+            self.backups.entry(slot).or_default();
+            return drop(self.errors.remove(&path));
+        };
         self.shards.stop_shard(slot);
         // The next read comes after a pause.
         self.directories.insert(path.clone(), DirectoryState::Unreadable);
@@ -222,6 +240,12 @@ impl DiskManager {
             Some(on_start) => on_start(Err(error)),
             None => self.record_error(&path, format!("{:#}", anyhow::Error::from_boxed(error))),
         }
+    }
+
+    fn retain_directories(&mut self, predicate: impl Fn(&Path, &DirectoryState) -> bool) {
+        self.directories.retain(|path, state| predicate(path, state));
+        self.errors.retain(|path, _| self.directories.contains_key(path));
+        self.unsettled_paths.retain(|path| self.directories.contains_key(path));
     }
 
     fn record_error(&mut self, path: &Path, error: String) {
@@ -234,10 +258,12 @@ impl DiskManager {
     fn start_reads(&mut self) {
         for (path, state) in &self.directories {
             if !matches!(state, DirectoryState::Assigned(_)) && !self.reading_paths.contains(path) {
-                let own_path = path.clone();
+                let (own_path, identity) = (path.clone(), self.set.identity.clone());
                 let read_label = move || {
                     let result = DirectoryContent::read(&own_path);
-                    Event::Read(own_path, result)
+                    let backup =
+                        result.as_ref().ok().and_then(|it| read_backup(&own_path, it, &identity));
+                    Event::Read(own_path, result, backup)
                 };
                 if self.spawn_task(read_label).is_ok() {
                     self.reading_paths.insert(path.clone());
@@ -258,6 +284,12 @@ impl DiskManager {
     /// gateway knows that it may hold replicas.
     fn assign_slots(&mut self) {
         let paths = Vec::from_iter(self.directories.keys().cloned());
+        // The backup on a disk that is still being read may say that another was removed.
+        let may_lack_removal = self.is_table_missing
+            || self.set.table.entries.values().any(|it| it.mode == DiskMode::Draining);
+        if may_lack_removal && self.directories.values().any(|it| *it == DirectoryState::Reading) {
+            return;
+        }
         // A directory that takes its slot can leave an earlier one without an entry.
         for path in paths.iter().chain(&paths) {
             self.set.table.reserve_slot(path);
@@ -332,11 +364,7 @@ impl DiskManager {
             let path = get_table_path(&self.set.config, &self.set.identity);
             // A failed write may have replaced the file.
             self.saved_table = None;
-            files::write_atomically(
-                &path,
-                &serde_json::to_string_pretty(&table)?,
-                files::PUBLIC_MODE,
-            )?;
+            table.write(&path)?;
             self.saved_table = Some(table);
         }
         Ok(())

@@ -1,7 +1,7 @@
-//! A host's record of its disks, and the rule that gives each directory its slot. No disk I/O.
+//! A host's record of its disks, and the rule that gives each directory its slot.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
@@ -9,6 +9,7 @@ use qvol_core::{DiskMode, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::label::DirectoryContent;
+use crate::files;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DiskEntry {
@@ -25,6 +26,9 @@ pub struct DiskTable {
     pub entries: BTreeMap<Slot, DiskEntry>,
     /// The directories from `qvol disk add`, each with the id of its request.
     pub added_paths: BTreeMap<PathBuf, u64>,
+    /// Grows with each operator's change. It is at least the Unix time, which outlasts a lost table.
+    #[serde(default)]
+    pub version: u64,
 }
 
 /// What is known of one of the host's directories.
@@ -41,6 +45,29 @@ pub enum DirectoryState {
 pub type Directories = BTreeMap<PathBuf, DirectoryState>;
 
 impl DiskTable {
+    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+        files::write_atomically(path, &serde_json::to_string_pretty(self)?, files::PUBLIC_MODE)
+    }
+
+    /// Takes the entries that only `backup` has, and its modes if it is newer. It removes none of
+    /// `open_slots`, because such a disk may have new replicas.
+    pub fn merge_backup(&mut self, backup: &Self, open_slots: &BTreeSet<Slot>) {
+        for (slot, saved) in &backup.entries {
+            let is_new = !self.entries.contains_key(slot);
+            let entry = self.entries.entry(*slot).or_insert_with(|| saved.clone());
+            let is_open = saved.mode == DiskMode::Removed && open_slots.contains(slot);
+            if backup.version > self.version && entry.mode != DiskMode::Removed && !is_open {
+                entry.mode = saved.mode;
+            }
+            if is_new && let Some(request_id) = backup.added_paths.get(&saved.path) {
+                self.added_paths.insert(saved.path.clone(), *request_id);
+            }
+        }
+        self.version = self.version.max(backup.version);
+        let added_paths = std::mem::take(&mut self.added_paths).into_iter();
+        self.added_paths = added_paths.filter(|it| self.find_slot(&it.0).is_some()).collect();
+    }
+
     /// Returns the directories to open at a start, and gives each an entry.
     pub fn list_start_paths(&mut self, configured_paths: &[PathBuf]) -> Vec<PathBuf> {
         let mut paths = Vec::new();

@@ -1,0 +1,96 @@
+//! Keeps a backup of the table on each disk, from which a start repairs a lost or outdated table.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::ensure;
+use qvol_core::Slot;
+use qvol_transport::credentials::Identity;
+
+use super::{
+    DiskManager, Event, TABLE_FILE,
+    label::DirectoryContent,
+    table::{DirectoryState, DiskTable},
+};
+use crate::runtime::disk::read_cluster_id;
+
+/// The backup on a disk that has opened.
+#[derive(Default, PartialEq)]
+pub(super) enum BackupState {
+    #[default]
+    Unknown,
+    Writing,
+    Written(DiskTable),
+    /// Becomes `Unknown` at the next read interval.
+    Failed,
+}
+
+/// Returns `None` unless `directory`, which has `content`, is a disk of the host `identity`.
+pub(super) fn read_backup(
+    directory: &Path,
+    content: &DirectoryContent,
+    identity: &Identity,
+) -> Option<DiskTable> {
+    let DirectoryContent::Labeled(label) = content else { return None };
+    let is_own = (&label.host, label.generation) == (&identity.name, identity.generation)
+        && read_cluster_id(directory).ok()? == Some(identity.cluster);
+    let bytes = fs::read(directory.join(TABLE_FILE)).ok().filter(|_| is_own)?;
+    serde_json::from_slice(&bytes).ok()
+}
+
+fn write_backup(directory: &Path, slot: Slot, table: &DiskTable) -> anyhow::Result<()> {
+    let found_slot = DirectoryContent::read(directory)?.get_slot();
+    ensure!(found_slot == Some(slot), "{} lacks the label of disk {slot}", directory.display());
+    table.write(&directory.join(TABLE_FILE))
+}
+
+impl DiskManager {
+    pub(super) fn start_backups(&mut self) {
+        // The label of a host's only disk says all that its table does.
+        let Some(table) = self.saved_table.clone().filter(|it| it.entries.len() > 1) else {
+            return;
+        };
+        for slot in Vec::from_iter(self.backups.keys().copied()) {
+            let is_due = match &self.backups[&slot] {
+                BackupState::Unknown => true,
+                BackupState::Written(written) => *written != table,
+                BackupState::Writing | BackupState::Failed => false,
+            };
+            let Some(path) = self.find_path(slot).filter(|_| is_due) else { continue };
+            let table = table.clone();
+            let result = self.spawn_task(move || {
+                let result = write_backup(&path, slot, &table);
+                let state = result.map_or(BackupState::Failed, |()| BackupState::Written(table));
+                Event::BackedUp(slot, state)
+            });
+            let state = result.map_or(BackupState::Failed, |()| BackupState::Writing);
+            self.backups.insert(slot, state);
+        }
+    }
+
+    /// Reads the disks that only `backup` has, and ignores the paths of those that it has removed.
+    pub(super) fn restore_backup(&mut self, backup: &DiskTable) {
+        let open_slots = self.directories.values().filter_map(|state| match state {
+            DirectoryState::Assigned(slot) => Some(*slot),
+            _ => None,
+        });
+        let mut table = self.set.table.without_provisional_entries();
+        table.merge_backup(backup, &BTreeSet::from_iter(open_slots));
+        if table == self.set.table.without_provisional_entries() {
+            return;
+        }
+        tracing::warn!("restoring the table of disks from its backup on a disk");
+        let paths: Vec<PathBuf> = table.list_start_paths(&self.set.config.list_data_directories());
+        self.set.table = table;
+        self.retain_directories(|path, state| {
+            paths.iter().any(|it| it == path) || matches!(state, DirectoryState::Assigned(_))
+        });
+        for path in paths {
+            self.directories.entry(path).or_insert(DirectoryState::Reading);
+        }
+        self.start_reads();
+    }
+}

@@ -130,18 +130,27 @@ fn restored_store_does_not_return_a_name_to_retired_hosts() {
     fs::remove_dir_all(&store).unwrap();
     fs::rename(&backup, &store).unwrap();
     cluster.run_dev(&["store", "restore"]);
-    // A create returns only after the repair.
-    wait_until("the store is repaired", || {
-        let mut create = cluster.build_command(&["volume", "create", "other", "--size", "1MiB"]);
-        let output = create.output().unwrap();
-        output.status.success()
-            || String::from_utf8_lossy(&output.stderr).contains("already exists")
+    // The retired hosts block this create, which reports that only after the repair.
+    let mut create = cluster.build_command(&["volume", "create", "other", "--size", "1MiB"]);
+    let mut create = cluster.spawn("create", &mut create);
+    wait_until("the store is repaired, and status names the blocking hosts", || {
+        let output = cluster.build_command(&["status", "--intents"]).output().unwrap();
+        let status = String::from_utf8_lossy(&output.stdout);
+        let error = status.lines().find(|line| line.contains("`qvol host remove`"));
+        error.is_some_and(|error| retired.iter().all(|node| error.contains(node)))
     });
     thread::sleep(Duration::from_secs(2));
     for node in ["node1", "node4"] {
         assert_read_in_time(&cluster.get_uri(node, "disk"), READ_NEW);
     }
     assert_eq!(cluster.find_problem("name_conflict"), None);
+
+    cluster.run(&["host", "remove", "node5"]);
+    thread::sleep(Duration::from_secs(2));
+    assert!(create.is_running(), "two silent hosts did not block the create");
+    cluster.run(&["host", "remove", "node6"]);
+    create.wait_for_success();
+    assert_read_in_time(&cluster.get_uri("node4", "disk"), READ_NEW);
 }
 
 #[test]

@@ -32,7 +32,8 @@ pub(super) async fn check_surveyed_hosts(context: &Context) -> Result<(), Failur
     let names = Vec::from_iter(missing.values().take(MAX_NAMED_HOST_COUNT).map(String::as_str));
     Err(Failure::Cluster(format!(
         "the store is new or restored, and {} hosts that may have a volume of this name have not \
-         answered since ({}): start or remove all but one of them",
+         answered since ({}): start all but one of them, or run `qvol host remove` for those that \
+         will never return",
         missing.len(),
         names.join(", ")
     )))

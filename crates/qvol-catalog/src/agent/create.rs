@@ -14,7 +14,7 @@ use super::{
     intent::{is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome},
     io::{Failure, build_reply_error},
     survey::get_required_bytes,
-    surveyed_hosts::check_surveyed_hosts,
+    surveyed_hosts::{check_surveyed_hosts, may_store_lack_names},
     volume::{finish_intent, is_deleted_or_abandoned},
 };
 use crate::{Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
@@ -58,7 +58,10 @@ pub(super) async fn find_existing_volume(
         let tombstone = context.io.get_entry(&get_tombstone_key(record.volume)).await?;
         if tombstone.as_ref().is_some_and(is_deletion) {
             context.surveyor.state.borrow_mut().volumes.mark_deleted(record.volume);
-        } else if !has_lost_host || may_take_name(context, name, &record).await {
+        } else if !has_lost_host
+            || may_take_name(context, name, &record).await
+            || may_store_lack_names(context).await?
+        {
             return Ok(Some(record));
         }
     }

@@ -17,6 +17,12 @@ fn decode_hosts(entry: &Entry) -> BTreeSet<NodeId> {
     decode(entry).unwrap_or_default()
 }
 
+/// While this holds, a host that has answered this node once counts as surveyed, so the names in its
+/// answer must count too, even if the host is now unreachable.
+pub(super) async fn may_store_lack_names(context: &Context) -> Result<bool, Failure> {
+    Ok(context.io.get_entry(SURVEYED_KEY).await?.is_some())
+}
+
 /// Fails if the hosts that neither the store nor this node's survey has heard from may hide a volume.
 pub(super) async fn check_surveyed_hosts(context: &Context) -> Result<(), Failure> {
     let mut missing = context.surveyor.state.borrow().list_missing_hosts();

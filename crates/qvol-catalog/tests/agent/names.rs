@@ -317,6 +317,20 @@ fn removal_of_the_silent_hosts_ends_the_wait_of_creates() {
     assert!(cluster.list_volumes().contains_key("other"));
 }
 
+/// Only the node that runs the create hears from the volume's hosts, so the store still lacks the name.
+#[test]
+fn lost_name_gets_no_second_volume_after_its_hosts_have_answered_one_node() {
+    let (mut cluster, _) = lose_name();
+    cluster.kill_host(cluster.get_leader());
+    let hosts = cluster.list_running_hosts();
+    cluster.start_hosts([1, 2]);
+    cluster.run_for(from_secs(2));
+    cluster.create_volume(hosts[0], "other", &hosts).unwrap();
+    cluster.kill_hosts([1, 2]);
+    cluster.run_for(from_secs(2));
+    cluster.assert_name_is_taken(hosts[0]);
+}
+
 /// Returns a cluster in which every host is down and has lost its cached volumes, after the old volume
 /// has served beside the new one.
 fn lose_caches_of_shared_name() -> (Cluster, [VolumeId; 2]) {

@@ -205,6 +205,12 @@ impl Client {
         self.block_on(snapshot_commands::delete_snapshot(self, volume, snapshot))
     }
 
+    /// Deletes the snapshot that marks an import as unfinished.
+    pub fn finish_import(&self, marker: &SnapshotReport) -> ApiResult<SnapshotReport> {
+        let (volume, marker) = (marker.to_volume_selector(), marker.to_selector());
+        self.block_on(snapshot_commands::delete_snapshot_or_marker(self, &volume, &marker))
+    }
+
     pub fn revert_to_snapshot(
         &self,
         volume: &VolumeSelector,

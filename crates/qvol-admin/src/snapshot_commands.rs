@@ -99,8 +99,28 @@ pub(crate) async fn create_snapshot(
     Err(change.describe_conflict())
 }
 
-/// Every attempt is for the snapshot that the first read found.
+/// Without its marker, or reverted to it, a partly imported volume would pass for the image.
+fn refuse_import_marker(snapshot: &SnapshotSelector) -> ApiResult<()> {
+    if snapshot.name == IMPORT_MARKER {
+        return Err(ApiError::refused(format!(
+            "{IMPORT_MARKER} marks an unfinished import; wait for `qvol volume import`, repeat it, \
+             or delete the volume"
+        )));
+    }
+    Ok(())
+}
+
 pub(crate) async fn delete_snapshot(
+    target: &impl CommandTarget,
+    volume: &VolumeSelector,
+    snapshot: &SnapshotSelector,
+) -> ApiResult<SnapshotReport> {
+    refuse_import_marker(snapshot)?;
+    delete_snapshot_or_marker(target, volume, snapshot).await
+}
+
+/// Every attempt is for the snapshot that the first read found.
+pub(crate) async fn delete_snapshot_or_marker(
     target: &impl CommandTarget,
     volume: &VolumeSelector,
     snapshot: &SnapshotSelector,
@@ -128,6 +148,7 @@ pub(crate) async fn revert_to_snapshot(
     snapshot: &SnapshotSelector,
     options: RevertRequest,
 ) -> ApiResult<SnapshotReport> {
+    refuse_import_marker(snapshot)?;
     let change = Change { volume: &volume.name, verb: "revert", noun: "revert" };
     let first = read_released_version(target, volume).await?;
     let snapshot = first.select_snapshot(&volume.name, snapshot)?.clone();

@@ -63,7 +63,7 @@ impl ImportArgs {
                 Err(cause) => format!("the unfinished volume remains ({cause})"),
             }));
         }
-        (client.delete_snapshot(&volume, &marker.to_selector()))
+        (client.finish_import(&marker))
             .context("the data is copied, but the volume may still be marked as unfinished")?;
         Ok((volume, image.format))
     }

@@ -162,6 +162,9 @@ def interrupted_import():
     cluster.signal_nodes(signal.SIGCONT, "node2", "node3")
     assert "is unfinished" in cluster.try_read_label("node2")
     assert cluster.try_cli("snapshot create disk early").returncode == 5
+    for verb in ("delete", "revert"):
+        result = cluster.try_cli(f"snapshot {verb} disk qvol-unfinished-import")
+        check_promise(result.returncode == 5, f"the {verb} says: {result.text}")
     require_condition(
         lambda: "import_unfinished" in cluster.list_problem_kinds(), 20, "the problem"
     )

@@ -12,7 +12,7 @@ use qvol_admin::{ApiError, ChangedExtent, Client, Endpoint, SnapshotReport};
 use serde_json::json;
 
 use super::{
-    image::{BASE_LABEL, Image, PARTIAL_SUFFIX, SNAPSHOT_LABEL},
+    image::{BASE_LABEL, INCOMPLETE_LABEL, Image, PARTIAL_SUFFIX, SNAPSHOT_LABEL},
     tools::Tools,
 };
 use crate::commands::admin::*;
@@ -37,9 +37,10 @@ impl Export<'_> {
     pub fn write_file(&self, path: &Path, output: Output) -> anyhow::Result<()> {
         let (tools, path) = (Tools::new()?, std::path::absolute(path)?);
         let directory = path.parent().context("the path has no directory")?;
+        let label = if self.snapshot.is_incomplete { INCOMPLETE_LABEL } else { SNAPSHOT_LABEL };
         if path.symlink_metadata().is_ok() {
             let labels = Image::inspect_backup(&tools, &path)
-                .map(|image| (image.find_label(SNAPSHOT_LABEL), image.find_label(BASE_LABEL)));
+                .map(|image| (image.find_label(label), image.find_label(BASE_LABEL)));
             if labels != Some((Some(self.snapshot.id), self.base.map(|base| base.id))) {
                 return Err(ApiError::refused("the file exists, and is not this export").into());
             }
@@ -61,15 +62,8 @@ impl Export<'_> {
             &size_bytes.to_string(),
         ])?;
         if let Some(base) = self.base {
+            let backing_name = choose_backing_name(&tools, directory, &path, base, output)?;
             self.copy_changes(&tools, base, partial_path)?;
-            let backing_name = find_export(&tools, directory, base)?.unwrap_or_else(|| {
-                output.print_notice(format_args!(
-                    "warning: {} holds no export of {name}; a restore needs it there as {name}.qcow2",
-                    directory.display(),
-                    name = base.name
-                ));
-                format!("{}.qcow2", base.name).into()
-            });
             // QEMU takes the text before a colon for a protocol, unless it has a slash.
             let has_colon = backing_name.as_os_str().as_encoded_bytes().contains(&b':');
             let backing_name = Path::new(if has_colon { "." } else { "" }).join(backing_name);
@@ -90,7 +84,7 @@ impl Export<'_> {
             arguments.splice(..0, objects.iter().map(|object| object as _));
             tools.convert_image(&arguments, size_bytes)?;
         }
-        add_label(&tools, partial_path, SNAPSHOT_LABEL, self.snapshot)?;
+        add_label(&tools, partial_path, label, self.snapshot)?;
         file.as_file().sync_all()?;
         tools.check_interruption()?;
         file.persist_noclobber(&path)?;
@@ -167,6 +161,34 @@ fn add_label(
     tools
         .run_qemu_img(&[&"bitmap", &"-fqcow2", &"--add", &"-g1G", &"--disable", &path, &name])
         .map(drop)
+}
+
+/// Returns the name of the backing file for `path`, which is in `directory`. QEMU checks no labels,
+/// so that name must not belong to any file but the export of `base`.
+fn choose_backing_name(
+    tools: &Tools,
+    directory: &Path,
+    path: &Path,
+    base: &SnapshotReport,
+    output: Output,
+) -> anyhow::Result<PathBuf> {
+    if let Some(name) = find_export(tools, directory, base)? {
+        return Ok(name);
+    }
+    tools.check_interruption()?;
+    let name = format!("{}.qcow2", base.name);
+    let cause = format!("{} holds no export of {}", directory.display(), base.to_selector());
+    let backing_path = directory.join(&name);
+    if backing_path == path || backing_path.symlink_metadata().is_ok() {
+        let message = format!(
+            "{cause}, and {name} would be the wrong backing file. Export {} first under another \
+             name, or omit --from",
+            base.name
+        );
+        return Err(ApiError::refused(message).into());
+    }
+    output.print_notice(format_args!("warning: {cause}; a restore needs it there as {name}"));
+    Ok(name.into())
 }
 
 /// Returns the name of the newest export of `snapshot` in `directory`.

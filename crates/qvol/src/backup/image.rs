@@ -15,6 +15,9 @@ use super::tools::Tools;
 /// An export records its snapshot and its base in the names of two empty qcow2 bitmaps.
 pub const SNAPSHOT_LABEL: &str = "qvol-snapshot-";
 pub const BASE_LABEL: &str = "qvol-base-";
+/// Replaces [`SNAPSHOT_LABEL`] for an incomplete snapshot, which has the id of the original volume's
+/// snapshot, but may lack its writes.
+pub const INCOMPLETE_LABEL: &str = "qvol-incomplete-";
 /// Of the file that an export is still writing.
 pub const PARTIAL_SUFFIX: &str = ".qvol-partial";
 const MAX_CHAIN_LENGTH: usize = 1000;

@@ -68,6 +68,36 @@ def chain_across_resize_and_failover():
 
 
 @register_case()
+def reused_base_name():
+    cluster, directory = DevCluster(3), create_directory()
+    volume = ModelledVolume(cluster, MIB)
+    volume.create_snapshot("old")
+    cluster.run_cli(f"snapshot export disk/old {directory / 'old.qcow2'}")
+    volume.delete_snapshot("old")
+    volume.write_random(0, BLOCK_SIZE)
+    volume.create_snapshot("old")
+    volume.create_snapshot("new")
+    result = cluster.try_cli(f"snapshot export disk/new {directory / 'new'} --from old")
+    names = [it.name for it in directory.iterdir()]
+    check_promise(
+        result.returncode == 5 and names == ["old.qcow2"],
+        f"the export left {names}, and says: {result.text}",
+    )
+
+
+@register_case()
+def truncated_images():
+    cluster, directory = DevCluster(3), create_directory()
+    source = directory / "source"
+    source.write_bytes(os.urandom(4 * MIB))
+    for name in ("qcow2", "vmdk", "vdi"):
+        run_command("qemu-img", "convert", f"-O{name}", source, directory / name)
+        cluster.run_cli(f"volume import {name} {directory / name}")
+        os.truncate(directory / name, 2 * MIB)
+        check_refusal(cluster, directory / name, "is truncated or damaged")
+
+
+@register_case()
 def untrusted_images():
     cluster, directory = DevCluster(3), create_directory()
     secret = directory / "secret"

@@ -2,11 +2,11 @@
 
 use std::{
     fs::File,
-    io::Read,
+    io::{Read, Seek, SeekFrom},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use qvol_core::SnapshotId;
 use serde_json::Value;
 
@@ -23,6 +23,8 @@ pub const PARTIAL_SUFFIX: &str = ".qvol-partial";
 const MAX_CHAIN_LENGTH: usize = 1000;
 /// The most that QEMU reads to probe a format.
 const PROBE_BYTES: u64 = 2048;
+/// `qemu-img check` has found no error, has found only leaked clusters, or has no check for the format.
+const USABLE_CHECK_CODES: [i32; 3] = [0, 3, 63];
 const QCOW_MAGIC: &[u8] = b"QFI\xfb";
 
 pub struct Image {
@@ -96,14 +98,39 @@ impl Image {
     }
 
     /// Fails unless each backing file is in this file's directory, and is the export of the snapshot
-    /// that its overlay was exported from.
+    /// that its overlay was exported from, and each file passes [`Self::check_structure`].
     pub fn check_chain(&self, tools: &Tools) -> anyhow::Result<()> {
-        let mut next = self.find_backing_file(tools)?;
-        for _ in 0..MAX_CHAIN_LENGTH {
-            let Some(image) = next else { return Ok(()) };
-            next = image.find_backing_file(tools)?;
+        let mut chain = Vec::new();
+        while let Some(image) = chain.last().unwrap_or(self).find_backing_file(tools)? {
+            let name = self.path.display();
+            ensure!(
+                chain.len() < MAX_CHAIN_LENGTH,
+                "{name} has over {MAX_CHAIN_LENGTH} backing files"
+            );
+            chain.push(image);
         }
-        bail!("{} has over {MAX_CHAIN_LENGTH} backing files", self.path.display())
+        chain.iter().chain([self]).try_for_each(|image| image.check_structure(tools))
+    }
+
+    /// Fails if the file lacks data that its tables list, which QEMU would read as zeroes.
+    /// Opens the backing files.
+    pub fn check_structure(&self, tools: &Tools) -> anyhow::Result<()> {
+        let (name, format) = (self.path.display(), format!("-f{}", self.format));
+        let message = format!("{name} is truncated or damaged; see `qemu-img check`");
+        let mut command = std::process::Command::new("qemu-img");
+        command.args(["check", "-q", &format]).arg(&self.path);
+        let result = tools.run_command_with_codes(&mut command, &USABLE_CHECK_CODES, |_| {});
+        tools.check_interruption()?;
+        result.with_context(|| message.clone())?;
+        // QEMU's check of this format ignores the file's length.
+        if self.format == "vdi" {
+            let map = tools.run_qemu_img(&[&"map", &"--output=json", &format, &self.path])?;
+            let extents: Vec<Value> = serde_json::from_str(&map)?;
+            let get_end = |it: &Value| Some(it["offset"].as_u64()? + it["length"].as_u64()?);
+            let file_bytes = File::open(&self.path)?.seek(SeekFrom::End(0))?;
+            ensure!(extents.iter().filter_map(get_end).all(|end| end <= file_bytes), message);
+        }
+        Ok(())
     }
 
     fn find_backing_file(&self, tools: &Tools) -> anyhow::Result<Option<Self>> {

@@ -72,8 +72,9 @@ impl ImportArgs {
         let is_raw = self.file.extension().is_some_and(|extension| extension == "raw");
         let format = self.format.as_deref().or(is_raw.then_some("raw"));
         let image = Image::inspect(tools, &self.file, format, self.trust_references)?;
-        if !self.trust_references {
-            image.check_chain(tools)?;
+        match self.trust_references {
+            true => image.check_structure(tools)?,
+            false => image.check_chain(tools)?,
         }
         Ok(image)
     }

@@ -73,6 +73,16 @@ impl Tools {
     pub fn run_command(
         &self,
         command: &mut Command,
+        on_record: impl FnMut(&str),
+    ) -> anyhow::Result<String> {
+        self.run_command_with_codes(command, &[0], on_record)
+    }
+
+    /// Like [`Self::run_command`], for a command that succeeds with any of `success_codes`.
+    pub fn run_command_with_codes(
+        &self,
+        command: &mut Command,
+        success_codes: &[i32],
         mut on_record: impl FnMut(&str),
     ) -> anyhow::Result<String> {
         self.check_interruption()?;
@@ -112,7 +122,8 @@ impl Tools {
         let error = String::from_utf8_lossy(&error);
         let error =
             if error.is_empty() { output.lines().next().unwrap_or_default() } else { &error };
-        ensure!(status.success(), "{program} failed ({status}): {}", error.trim());
+        let is_success = status.code().is_some_and(|code| success_codes.contains(&code));
+        ensure!(is_success, "{program} failed ({status}): {}", error.trim());
         Ok(output)
     }
 }

@@ -104,7 +104,12 @@ impl SnapshotArgs {
                 request.check_name()?;
                 let snapshot = client.create_snapshot(&volume, &request)?;
                 output.print_report(&snapshot, |it| {
-                    format!("created {}/{} (id {})", it.volume, it.name, it.id)
+                    let subject = format!("{}/{} (id {})", it.volume, it.name, it.id);
+                    if if_not_exists {
+                        format!("{subject} exists")
+                    } else {
+                        format!("created {subject}")
+                    }
                 })
             }
             SnapshotCommand::List { volume } => {

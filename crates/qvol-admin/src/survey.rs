@@ -265,8 +265,13 @@ impl Survey {
                 Some(ReplicaFault::Misplaced)
             }
             (Some(ReplicaCondition::Diverged), _) => Some(ReplicaFault::Diverged),
-            (Some(ReplicaCondition::Lost(_) | ReplicaCondition::Copied), _)
-            | (_, Some(MemberState::Lost)) => Some(ReplicaFault::Lost),
+            (Some(ReplicaCondition::Lost(_) | ReplicaCondition::Copied), _) => {
+                Some(ReplicaFault::Lost)
+            }
+            // A controller counts a member as lost until its epoch ends, also once the member is intact.
+            (_, Some(MemberState::Lost)) if own_status.is_none_or(|it| it.is_rejecting_requests) => {
+                Some(ReplicaFault::Lost)
+            }
             (_, Some(MemberState::Full)) => Some(ReplicaFault::Full),
             // A learner may have been created after its host answered.
             (None, None) if is_voter => Some(ReplicaFault::Lost),

@@ -220,6 +220,10 @@ pub struct ReplicaStatus {
     /// The newest config adopted, which may not be committed. `None` while the replica is pending.
     pub config: Option<Arc<VolumeConfig>>,
     pub condition: ReplicaCondition,
+    /// It may answer a controller as lost whatever its `condition`: its writes keep failing, or a newer
+    /// config lacks its commits.
+    #[serde(default)]
+    pub is_rejecting_requests: bool,
     pub commit_index: LogIndex,
     pub complete_index: LogIndex,
     pub version: crate::ReplicaVersion,

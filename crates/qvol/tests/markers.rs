@@ -236,6 +236,23 @@ fn start_on_a_copy_disqualifies_the_original_only_if_the_copy_is_declared_exact(
     assert_eq!(list_lost_nodes(&cluster), ["node1"]);
 }
 
+#[test]
+fn original_is_not_listed_as_lost_after_the_controller_has_seen_a_copy() {
+    let cluster = start_cluster();
+    let crash_copy = cluster.get_directory().join("crash");
+    cluster.control_nodes("kill", &["node1"]);
+    copy_files(&cluster.get_node("node1").data_dir, &crash_copy);
+    run_qemu_io(&cluster.get_uri("node3", VOLUME), &["read -P 1 0 64k"]);
+    // The controller stays, and cannot commit the copy's replacement without a majority.
+    let is_node2_controller = cluster.show_volume(VOLUME)["controller"] == "node2";
+    cluster.control_nodes("kill", &[if is_node2_controller { "node3" } else { "node2" }]);
+    start_on_other_directory(&cluster, &crash_copy);
+    std::thread::sleep(Duration::from_millis(600));
+    cluster.control_nodes("stop", &["node1"]);
+    start_on_other_directory(&cluster, &crash_copy);
+    assert_eq!(list_lost_nodes(&cluster), [""; 0]);
+}
+
 /// Starts `node` without waiting for its disk. Only that process sees the effect of `mount_command`.
 fn spawn_with_mount(cluster: &TestCluster, node: &str, mount_command: &str) -> TestProcess {
     let mut node_command = cluster.build_command(&["node", "--credentials"]);

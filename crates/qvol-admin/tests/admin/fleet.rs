@@ -128,6 +128,7 @@ impl Fleet {
                 volume,
                 config: Some(config.clone()),
                 condition: ReplicaCondition::Intact,
+                is_rejecting_requests: false,
                 commit_index: COMMIT_INDEX,
                 complete_index: COMMIT_INDEX,
                 version: ReplicaVersion {

@@ -142,6 +142,21 @@ fn full_and_lost_replicas_are_stale_with_a_fault() {
 }
 
 #[test]
+fn a_member_that_its_controller_counts_as_lost_has_no_fault_once_its_host_reports_it_intact() {
+    let mut fleet = Fleet::new(3);
+    fleet.add_volume("vm", [0, 1, 2]);
+    for index in [1, 2] {
+        fleet.get_controller("vm").members[index].state = MemberState::Lost;
+    }
+    fleet.get_replica(2, "vm").is_rejecting_requests = true;
+
+    let volume = TestServer::start(fleet).client.get_volume("vm").unwrap();
+    let faults: Vec<_> = volume.replicas.iter().map(|replica| replica.fault).collect();
+    assert_eq!(faults, [None, None, Some(ReplicaFault::Lost)]);
+    assert_eq!(list_replica_states(&volume)[1..], [ReplicaState::Stale; 2]);
+}
+
+#[test]
 fn a_host_that_seldom_answers_is_slow_and_not_to_be_started() {
     let mut fleet = Fleet::new(3);
     fleet.add_volume("vm", [0, 1, 2]);

@@ -171,6 +171,8 @@ pub(super) fn summarize_replica(
             volume: replica.record.volume,
             config: replica.record.config.clone(),
             condition,
+            is_rejecting_requests: replica.doubt.is_contradicted()
+                || disk.storage.is_unwritable(replica.id),
             commit_index,
             complete_index,
             version: replica.get_version(context, disk),

@@ -245,9 +245,13 @@ fn drain_outlives_a_wiped_store_and_its_cancellation_a_restored_one() {
     let mut cluster = Cluster::new(5);
     cluster.create_volumes(60);
     cluster.run_operation(0, Operation::DrainHost("host2".into())).unwrap();
-    cluster.wait_until("the drain is recorded", |cluster| {
-        matches!(cluster.list_intents()[0].action, Action::Drain { .. })
+    // The backup must hold a drain in progress, and the cancellation must meet its moves.
+    cluster.wait_until("the drain has started a move", |cluster| {
+        let replicas = cluster.get_host_status(2).replicas;
+        replicas.iter().flat_map(|it| &it.config).any(|config| !config.learners.is_empty())
     });
+    assert!(matches!(cluster.list_intents()[0].action, Action::Drain { .. }));
+    assert!(cluster.get_catalog(2).policy.is_draining(get_node_id(2)));
     let backup = cluster.store.clone();
     cluster.run_operation(0, Operation::CancelDrain("host2".into())).unwrap();
     cluster.run_for(from_secs(15));

@@ -231,7 +231,9 @@ impl Files {
                 (file, retry_allocation(write, || self.get_free_bytes()))
             }
             Request::Sync { file } => {
-                (file, self.run_if_present(file, |open| open.handle.sync_data()))
+                let sync =
+                    |open: &Arc<OpenFile>| open.handle.sync_data().map_err(convert_sync_error);
+                (file, self.run_if_present(file, sync))
             }
             Request::Punch { file, ranges } => {
                 (file, self.run_if_present(file, |open| punch_durably(&open.handle, &ranges)))

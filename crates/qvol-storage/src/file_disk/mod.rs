@@ -208,8 +208,8 @@ fn convert_error(subject: impl std::fmt::Display, error: std::io::Error) -> Disk
     }
 }
 
-/// Makes `error` a [`DiskError::Failed`]. After an allocation or a punch has succeeded, even `ENOSPC`
-/// from its sync is the device's, which may have dropped unsynced writes.
+/// Makes `error` a [`DiskError::Failed`]. A sync follows direct writes, an allocation or a punch, so
+/// even its `ENOSPC` is the device's, which may have dropped unsynced writes.
 fn convert_sync_error(error: std::io::Error) -> std::io::Error {
     std::io::Error::other(error)
 }

@@ -16,7 +16,7 @@ use rustix::io::{Errno, ReadWriteFlags};
 use slab::Slab;
 
 use super::{
-    convert_error,
+    convert_error, convert_sync_error,
     files::{Files, MAX_IOVEC_COUNT, OpenFile},
     workers::Workers,
 };
@@ -147,6 +147,9 @@ impl Ring {
                 (Err(Errno::NOSPC), request @ Request::Write { .. }) => {
                     workers.start(tag, request);
                     continue;
+                }
+                (Err(error @ (Errno::NOSPC | Errno::DQUOT)), Request::Sync { file }) => {
+                    Err(convert_error(file, convert_sync_error(error.into())))
                 }
                 (
                     Err(error),

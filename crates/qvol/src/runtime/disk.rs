@@ -88,7 +88,8 @@ impl DiskOpener for DataDirectory {
         if self.pinning == Pinning::Required && !wait_until_pinned(engine.get_disk()) {
             let message = format!(
                 "{} is not pinned, so an `mv` could lose its writes; see `journalctl -u qvol-pin`, \
-                 or run `qvol pin` as root",
+                 or run `qvol pin` as root. If its file system or container cannot set the immutable \
+                 attribute, add `Environment=QVOL_REQUIRE_PIN=false` with `systemctl edit qvol`",
                 self.config.data_directory.display()
             );
             (self.on_failure)(message.clone());

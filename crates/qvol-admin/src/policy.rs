@@ -91,10 +91,17 @@ pub async fn revoke_certificate(
 }
 
 pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
+    let is_catalog_current = service.cluster.is_catalog_current();
     let catalog = service.cluster.get_catalog().await?;
     let node = qvol_core::NodeId::from_name(&name);
     if catalog.is_removed(node) {
-        return Ok(());
+        // An outdated catalog may lack the record with which the name has joined again.
+        return is_catalog_current.then_some(()).ok_or_else(|| {
+            ApiError::unavailable(format!(
+                "host {name} was removed, but may have joined again, and this node's catalog is not \
+                 current: see `qvol status`, and retry"
+            ))
+        });
     }
     let verdict =
         check_stop(service, &HostSelection { nodes: vec![name.clone()], rack: None }).await?;

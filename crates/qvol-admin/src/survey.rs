@@ -269,7 +269,9 @@ impl Survey {
                 Some(ReplicaFault::Lost)
             }
             // A controller counts a member as lost until its epoch ends, also once the member is intact.
-            (_, Some(MemberState::Lost)) if own_status.is_none_or(|it| it.is_rejecting_requests) => {
+            (_, Some(MemberState::Lost))
+                if own_status.is_none_or(|it| it.is_rejecting_requests) =>
+            {
                 Some(ReplicaFault::Lost)
             }
             (_, Some(MemberState::Full)) => Some(ReplicaFault::Full),

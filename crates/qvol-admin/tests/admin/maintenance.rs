@@ -80,6 +80,15 @@ fn drain_without_enough_other_hosts_is_reported_as_blocked() {
 }
 
 #[test]
+fn an_earlier_removal_is_not_confirmed_without_a_current_catalog() {
+    let mut fleet = Fleet::new(3);
+    fleet.policy.ban_host(get_node_id(7), 0);
+    let error = TestServer::start(fleet).client.remove_host("host7").unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+    crate::assert_contains(&error.to_string(), "may have joined again");
+}
+
+#[test]
 fn resync_limits_keep_unset_values_and_report_unreachable_hosts() {
     let mut fleet = Fleet::new(2);
     fleet.silence_host(1);

@@ -89,6 +89,8 @@ pub(super) async fn is_gone(
     context.surveyor.survey_hosts(Duration::from_secs(10)).await?;
     let mut nodes = location.nodes.clone();
     nodes.extend(context.surveyor.state.borrow().volumes.list_nodes(location.volume));
+    // A removed name may have joined again since the last poll.
+    context.syncer.refresh().await?;
     let catalog = context.io.get_local_catalog().await?;
     nodes.retain(|node| !catalog.is_removed(*node));
     if join_all(nodes.into_iter().map(ask_host)).await.iter().any(|it| *it != Some(false)) {

@@ -19,6 +19,23 @@ pub struct DiskSnapshot {
 }
 
 impl World {
+    /// Restarts `host` with the `generation` that a join after its removal would give it.
+    pub fn set_generation(&mut self, host: NodeIndex, generation: u32) {
+        self.crash(host);
+        if let qvol_core::Role::Host(info) = &mut self.machines[host].role {
+            info.generation = generation;
+        }
+        self.start_node(host);
+    }
+
+    /// Restarts `node` with a cached catalog that has no record of `host`.
+    pub fn forget_host(&mut self, node: NodeIndex, host: NodeIndex) {
+        self.crash(node);
+        let id = self.get_node_id(host);
+        std::sync::Arc::make_mut(&mut self.machines[node].catalog.hosts).remove(&id);
+        self.start_node(node);
+    }
+
     /// Cuts the power, and replaces the machine with one whose disk is empty. The host list survives
     /// as its seeds.
     pub fn wipe_disk(&mut self, node: NodeIndex) {

@@ -75,6 +75,46 @@ fn a_deletion_settles_without_a_removed_host_and_not_after_the_removal_of_anothe
     }
 }
 
+/// Deletes the volume while C, which has joined again after a removal, is down. Then starts C, with
+/// A and B having restarted without its record if `has_old_caches`. Returns C's replica count.
+fn delete_without_rejoined_host(has_old_caches: bool) -> usize {
+    let mut cluster = start_cluster(3, 0);
+    cluster.set_generation(C, 1);
+    cluster.wait_until_healthy(VOLUME);
+    let mut policy = qvol_core::ClusterPolicy::default();
+    policy.ban_host(cluster.get_node_id(C), 0);
+    cluster.call_host(A, HostCall::MergePolicy(policy.into())).unwrap();
+    cluster.run_for(TIMEOUT);
+    cluster.cut_power(C);
+    let epoch_count = cluster.count_epochs(VOLUME);
+    delete_and_record(&mut cluster, A);
+    assert_eq!([A, B].map(|host| count_tombstones(&mut cluster, host)), [1, 1]);
+    if has_old_caches {
+        [A, B].into_iter().for_each(|host| cluster.forget_host(host, C));
+    }
+    cluster.run_for(from_millis(500));
+    cluster.record_deletion(VOLUME);
+    cluster.run_for(TIMEOUT);
+    cluster.start_node(C);
+    let client = cluster.add_client(C, VOLUME);
+    cluster.run_for(TIMEOUT * 7);
+    assert!(!cluster.is_connected(client), "the deleted volume serves again");
+    assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+    cluster.list_replicas(VOLUME, C).len()
+}
+
+#[test]
+fn a_deletion_waits_for_a_host_that_has_joined_again() {
+    assert_eq!(delete_without_rejoined_host(false), 0);
+}
+
+/// An expected failure. See `journal/bug-unknown-rejoin-keeps-replicas.md`.
+#[test]
+#[should_panic(expected = "the rejoined host keeps its replica")]
+fn a_deletion_waits_for_a_rejoined_host_whose_record_the_other_members_lack() {
+    assert_eq!(delete_without_rejoined_host(true), 0, "the rejoined host keeps its replica");
+}
+
 #[test]
 fn a_deletion_that_is_not_durable_is_not_confirmed() {
     let mut cluster = start_cluster(3, 0);

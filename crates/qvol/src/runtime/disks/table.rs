@@ -136,6 +136,24 @@ impl DiskTable {
         }
     }
 
+    /// A new disk replaces the one that was at `path`. On a host without a table, it leaves slot 0
+    /// to a directory that is unreadable or not mounted, which may be that of an earlier release.
+    fn choose_new_slot(&self, path: &Path, directories: &Directories) -> Result<Slot, String> {
+        let slot = self.find_slot(path).ok_or("the host has used all 256 slots")?;
+        let is_unknown = |state: &DirectoryState| {
+            matches!(
+                state,
+                DirectoryState::Unreadable | DirectoryState::Read(DirectoryContent::Unused)
+            )
+        };
+        let must_yield = slot == Slot::default()
+            && self.entries[&slot].is_provisional
+            && !is_unknown(&directories[path]);
+        let unknown = directories.iter().filter(|(_, state)| must_yield && is_unknown(state));
+        let mut slots = unknown.filter_map(|(other, _)| self.find_slot(other));
+        Ok(slots.find(|it| self.entries[it].is_provisional).unwrap_or(slot))
+    }
+
     /// Returns the slot in which `host` opens `path`, or why it must not. `None` means that this
     /// depends on a directory that is still being read.
     pub fn choose_slot(
@@ -148,12 +166,25 @@ impl DiskTable {
         let others = || directories.iter().filter(|(other, _)| *other != path);
         let list_claims =
             |slot| others().filter(move |it| self.find_claim(it.0, it.1) == Some(slot));
+        let is_reading = others().any(|(_, state)| *state == DirectoryState::Reading);
         let Some(slot) = self.find_claim(path, state) else {
-            // A new disk replaces the one that was here, unless that has only moved.
-            let is_reading = others().any(|(_, state)| *state == DirectoryState::Reading);
-            let slot = self.find_slot(path).ok_or("the host has used all 256 slots")?;
+            let slot = self.choose_new_slot(path, directories)?;
             return Ok(Some(slot).filter(|_| !is_reading && list_claims(slot).next().is_none()));
         };
+        // Without a label the slot is a guess, which yields to every label.
+        let is_unlabeled =
+            |state: &DirectoryState| *state == DirectoryState::Read(DirectoryContent::Unlabeled);
+        if is_unlabeled(state) {
+            if let Some((other, _)) = list_claims(slot).find(|it| !is_unlabeled(it.1)) {
+                return Err(format!(
+                    "{name} has data but no valid label, and disk {slot} is at {}; unless it is a copy, \
+                     keep it, and mount it at its previous path",
+                    other.display()
+                ));
+            } else if is_reading {
+                return Ok(None);
+            }
+        }
         let entry = self.entries.get(&slot);
         if let DirectoryState::Read(DirectoryContent::Labeled(label)) = state
             && label.host != host
@@ -171,7 +202,8 @@ impl DiskTable {
         }
         let is_last_path = |other: &Path| entry.is_some_and(|entry| entry.path == other);
         let is_preferred = |(other, state): &(&PathBuf, &DirectoryState)| {
-            is_last_path(other) || matches!(state, DirectoryState::Assigned(_))
+            (is_last_path(other) && (!is_unlabeled(state) || is_unlabeled(&directories[path])))
+                || matches!(state, DirectoryState::Assigned(_))
         };
         if let Some((other, _)) = list_claims(slot).find(is_preferred) {
             return Err(format!(
@@ -245,6 +277,29 @@ mod tests {
         let old = DirectoryState::Read(DirectoryContent::Unlabeled);
         let states = [("new", build_state("own", None)), ("old", old)];
         assert_eq!(start_host(&mut DiskTable::default(), &states), ["1", "0"]);
+    }
+
+    #[test]
+    fn new_disk_leaves_slot_0_to_an_unreadable_directory_of_an_earlier_release() {
+        let mut table = DiskTable::default();
+        let states = [("new", build_state("own", None)), ("old", DirectoryState::Unreadable)];
+        assert_eq!(start_host(&mut table, &states), ["1", "waits"]);
+        let old = DirectoryState::Read(DirectoryContent::Unlabeled);
+        let states = [("new", build_state("own", Some(1))), ("old", old)];
+        assert_eq!(start_host(&mut table, &states), ["1", "0"]);
+    }
+
+    #[test]
+    fn directory_without_a_label_never_takes_the_slot_of_a_labeled_one() {
+        let unlabeled = ("a", DirectoryState::Read(DirectoryContent::Unlabeled));
+        for mut table in [create_table(), DiskTable::default()] {
+            let states = [unlabeled.clone(), ("b", DirectoryState::Reading)];
+            assert_eq!(start_host(&mut table, &states), ["waits", "waits"]);
+            let states = [unlabeled.clone(), ("b", build_state("own", Some(0)))];
+            let outcomes = start_host(&mut table, &states);
+            assert!(outcomes[0].contains("no valid label"), "{outcomes:?}");
+            assert_eq!(outcomes[1], "0");
+        }
     }
 
     #[test]

@@ -261,7 +261,10 @@ async fn remove_disk(State(service): State<Arc<Service>>, path: DiskPath) -> Api
     {
         // A replica may arrive until the drain starts.
         set_draining(cluster, &path, true).await?;
-        find_empty_disk(cluster, &path).await?;
+        if let Err(error) = find_empty_disk(cluster, &path).await {
+            _ = set_draining(cluster, &path, false).await;
+            return Err(error);
+        }
     }
     change_disk(cluster, &path.name, DiskChange::Remove(Slot(path.slot))).await.map(drop)
 }
@@ -283,13 +286,13 @@ async fn find_empty_disk(cluster: &Cluster, path: &DiskPath) -> ApiResult<Option
     let disk = (disks.into_iter().find(|disk| disk.slot == *slot)).ok_or_else(|| {
         ApiError::not_found(format!("{name} has no disk {slot}; see `qvol disk list`"))
     })?;
-    let unknown =
-        volumes.iter().find(|it| it.config.is_none() && it.location.nodes.contains(&node));
+    // Without a controller, the known config may predate a move to the disk.
+    let unknown = volumes.iter().find(|it| !it.is_serving() && it.location.nodes.contains(&node));
     let is_silent = matches!(disk.state, DiskState::Opening | DiskState::Failed);
     let reason = match (disk.replica_count, unknown) {
         _ if is_last => "is its last one; add another first, or remove the host".to_owned(),
         (0, Some(volume)) if is_silent => format!(
-            "may hold a replica of {}, whose other hosts do not answer; see `qvol status`",
+            "may hold a replica of {}, which has no controller; see `qvol status`",
             volume.report.name
         ),
         (0, _) => return Ok(Some(disk)),

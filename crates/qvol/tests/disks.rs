@@ -148,6 +148,25 @@ fn refused_disk_is_named_and_its_replicas_are_rebuilt_on_the_other() {
     check_data(&cluster);
 }
 
+#[test]
+fn silent_disk_is_not_removed_on_the_word_of_an_outdated_replica() {
+    let cluster = start_cluster("10m");
+    let path = cluster.get_directory().join("added");
+    cluster.run(&["disk", "add", "node1", path.to_str().unwrap()]);
+    // node3 misses the moves to disk 2, and is then the only other host that answers.
+    cluster.control_nodes("kill", &["node3"]);
+    cluster.run(&["disk", "drain", "node1", "1", "--no-wait"]);
+    cluster.run(&["disk", "drain", "node1", "0"]);
+    wait_for_disks(&cluster, &["0 draining 0", "1 draining 0", "2 up 4"]);
+    cluster.control_nodes("kill", &["node2"]);
+    restart_node(&cluster, || {
+        move_directory(&path, &path.with_extension("moved"));
+        fs::write(&path, "").unwrap();
+    });
+    cluster.control_nodes("start", &["node3"]);
+    assert_contains(&cluster.run_failing(&["disk", "remove", "node1", "2"]), "may hold a replica");
+}
+
 fn copy_files(from: &Path, to: &Path) {
     run_command(Command::new("cp").args(["-aT", "--sparse=always"]).arg(from).arg(to));
 }

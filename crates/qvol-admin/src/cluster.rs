@@ -197,14 +197,17 @@ impl Cluster {
     }
 
     /// Confirms a lookup's refusal, which may rest on a store that was restored unnoticed. A volume
-    /// starts on two hosts that are not draining, so one silent host hides none.
+    /// starts on two hosts that are not draining, so one silent host or disk hides none.
     async fn is_name_unused(&self, catalog: &CatalogCopy, name: &str) -> bool {
         let hosts = catalog.hosts.keys().copied();
         let nodes = Vec::from_iter(hosts.filter(|node| !catalog.policy.is_draining(*node)));
         let call = HostCall::FindReplicas([compute_name_hash(name)].into());
         let replies = self.ask_hosts(&nodes, call).await;
-        replies.len() + 1 >= nodes.len()
-            && replies.values().all(|reply| matches!(reply, Reply::Replicas(it) if it.is_empty()))
+        let complete = replies.values().filter(|reply| matches!(reply, Reply::Replicas(_)));
+        complete.count() + 1 >= nodes.len()
+            && replies.values().all(|reply| {
+                matches!(reply, Reply::Replicas(it) | Reply::PartialReplicas(it) if it.is_empty())
+            })
     }
 
     /// Makes all `calls` at once, and reports their outcomes by host name.

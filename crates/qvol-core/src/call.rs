@@ -192,6 +192,8 @@ pub enum Reply {
     Deletions(Vec<(VolumeId, String)>),
     Listing(StoredName),
     Changes(Vec<ChangeExtent>),
+    /// As [`Reply::Replicas`], without those of a disk that is not open.
+    PartialReplicas(Vec<(u32, VolumeId)>),
 }
 
 /// What one host holds and knows of a volume.

@@ -177,7 +177,7 @@ pub(super) async fn may_take_name(context: &Context, name: &str, record: &Volume
     let name_hash = compute_name_hash(name);
     let has_replica = async |node: &NodeId| {
         let reply = context.io.call_host(*node, HostCall::FindReplicas([name_hash].into())).await;
-        matches!(reply, Ok(Reply::Replicas(held)) if held.contains(&(name_hash, record.volume)))
+        matches!(reply, Ok(Reply::Replicas(held) | Reply::PartialReplicas(held)) if held.contains(&(name_hash, record.volume)))
     };
     let answers = FuturesUnordered::from_iter(record.nodes.iter().map(has_replica));
     let deadline = context.io.get_time() + STRAGGLER_DELAY;

@@ -93,7 +93,9 @@ impl Prober {
             let Some((node, result)) = answer else { break };
             awaited.remove(&node);
             match result {
-                Ok(Reply::Replicas(replicas)) => found.extend(replicas),
+                Ok(Reply::Replicas(replicas) | Reply::PartialReplicas(replicas)) => {
+                    found.extend(replicas)
+                }
                 _ => self.surveyor.state.borrow_mut().exclude_host(node),
             }
         }

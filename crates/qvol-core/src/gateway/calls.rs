@@ -205,7 +205,10 @@ impl Gateway {
         let matches = replicas.filter(|(name_hash, _)| name_hashes.contains(name_hash));
         let has_started = self.context.now > crate::timing::STARTUP_GRACE
             && self.shards.list_disks().next().is_some();
-        (self.shards.are_all_open() || has_started).then(|| Reply::Replicas(matches.collect()))
+        match self.shards.are_all_open() {
+            true => Some(Reply::Replicas(matches.collect())),
+            false => has_started.then(|| Reply::PartialReplicas(matches.collect())),
+        }
     }
 
     /// Returns `None` if the host's only copy may be on a disk that is opening or hung.

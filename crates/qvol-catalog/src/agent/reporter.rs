@@ -1,8 +1,8 @@
 //! Keeps this host's registration and status in the store true, with few writes.
 
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
-use qvol_core::{CatalogCopy, HostInfo, HostStatus};
+use qvol_core::{CallError, CatalogCopy, HostInfo};
 
 use super::{
     context::Context, io::Failure, leftovers::delete_leftovers, migration::migrate_drains,
@@ -12,6 +12,8 @@ use crate::{Entry, Guard, Transaction, records::*};
 /// The least time between two writes, failed ones included.
 const WRITE_INTERVAL: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A disk that is not open this long after the start no longer delays the report of the others.
+const DISK_OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 /// The records can change unnoticed: by a write that timed out and is applied late, or by a restore
 /// that keeps the revision from going back (`etcdutl snapshot restore --bump-revision`).
 const REREAD_INTERVAL: Duration = Duration::from_secs(60);
@@ -41,11 +43,18 @@ impl Reporter {
             return Ok(());
         }
         self.next_check_time = now + CHECK_INTERVAL;
-        let status = context.io.get_host_status(context.node).await?;
+        let mut status = context.io.get_partial_status(context.node).await?;
+        let is_partial = !status.has_all_disks();
+        if is_partial {
+            if status.uptime < DISK_OPEN_TIMEOUT || status.list_running_slots().next().is_none() {
+                return Err(CallError::Busy("a disk of the host is not open".to_owned()).into());
+            }
+            status.replicas = status.list_running_replicas().cloned().collect();
+        }
         delete_leftovers(context, &status).await?;
         let catalog = io.get_local_catalog().await?;
         super::name_owners::update_name_owners(context, &status, &catalog).await?;
-        let (report, host) = (build_report(&catalog, &status), status.host);
+        let (mut report, host) = (HostReport::from(&*status), status.host);
         let host_key = format!("{HOST_PREFIX}{}", host.name);
         let status_key = format!("{STATUS_PREFIX}{}", host.name);
         let history = context.syncer.state.borrow().history;
@@ -73,6 +82,10 @@ impl Reporter {
         let guards = vec![Guard::Equals(status_key.clone(), stored_value)];
         let mut transaction = Transaction { guards, writes: Vec::new() };
         let stored_report = stored.status.as_ref().and_then(decode::<HostReport>);
+        if let Some(stored_report) = stored_report.as_ref().filter(|_| is_partial) {
+            keep_unlisted_replicas(&mut report, stored_report);
+        }
+        let report = limit_report(&catalog, report);
         // Only a write shows that a store which refused one, such as a full etcd, works again.
         let has_failed_write = io.health.borrow().consecutive_write_failure_count > 0;
         if has_failed_write
@@ -113,8 +126,19 @@ fn corrects_listing(report: &HostReport, stored: &HostReport, catalog: &CatalogC
     })
 }
 
-fn build_report(catalog: &CatalogCopy, status: &HostStatus) -> HostReport {
-    let mut report = HostReport::from(status);
+/// Adds what `stored` lists and `report` lacks, because it may be on a disk that does not run.
+fn keep_unlisted_replicas(report: &mut HostReport, stored: &HostReport) {
+    report.deleted_volumes.extend(&stored.deleted_volumes);
+    let get_key = |it: &ReplicaReport| (it.record.volume, it.state == ReplicaState::Diverged);
+    let listed = BTreeSet::from_iter(report.replicas.iter().map(get_key));
+    let unlisted = stored.replicas.iter().filter(|it| {
+        !listed.contains(&get_key(it)) && !report.deleted_volumes.contains(&it.record.volume)
+    });
+    report.replicas.extend(unlisted.cloned());
+    report.replicas.sort_by_key(|replica| replica.record.volume);
+}
+
+fn limit_report(catalog: &CatalogCopy, mut report: HostReport) -> HostReport {
     // Only this report shows a diverged replica while the host is down.
     report.replicas.sort_by_key(|replica| replica.state != ReplicaState::Diverged);
     report.replicas.truncate(MAX_REPORTED_VOLUME_COUNT);

@@ -259,3 +259,16 @@ fn added_disk_is_added_again_with_its_data_after_the_table_and_its_backups_are_l
     assert_eq!((&disk["slot"], &disk["replica_count"]), (&2.into(), &4.into()));
     check_data(&cluster);
 }
+
+/// An expected failure: each disk stores the limits, and the host has no record of its own.
+#[test]
+#[should_panic(expected = "the added disk has other limits")]
+fn added_disk_has_the_resync_limits_of_its_host() {
+    let cluster = TestCluster::start(&["--nodes", "1", "--set", "wal_size=12MiB"]);
+    cluster.run(&["host", "resync-limits", "--concurrency", "7"]);
+    cluster.run(&["disk", "add", "node1", cluster.get_directory().join("added").to_str().unwrap()]);
+    wait_for_disks(&cluster, &["0 up 0", "1 up 0"]);
+    cluster.run(&["disk", "remove", "node1", "0"]);
+    let limits = &cluster.run_json(&["host", "list"])[0]["resync_limits"];
+    assert_eq!(limits["concurrency"].as_u64().unwrap(), 7, "the added disk has other limits");
+}

@@ -16,6 +16,18 @@ a path that the table lacks gets a provisional entry. The label always wins over
 
 A directory without a label is from a release with one disk, and so has slot 0. A new directory therefore gets a label without a slot when it is formatted.
 
+That slot is only a guess, so it yields to every label. Before, a disk that lost its label while two directories were swapped was relabelled with the other's slot.
+
+## A lost table
+
+With the table only in the state directory, its loss made a removed disk active again, although other hosts had counted its replicas as deleted.
+So each disk has a backup, written in the background, and a start merges the backups as it reads the labels. A backup never removes an open disk.
+
+| Option | Why not |
+|---|---|
+| Mark the removed disk's label | The removed disks that still hold replicas are the failed ones |
+| Make `Removed` permanent in the gossiped host record | A host that is wiped entirely starts again at slot 0 |
+
 ## Where a drain lives
 
 | Option | Why not |

@@ -164,3 +164,17 @@ fn a_disk_that_opens_after_its_gateway_saw_a_deletion_deletes_its_replica() {
     cluster.set_shard_hung(C, false);
     cluster.wait_until_replica_count(VOLUME, 0);
 }
+
+#[test]
+fn host_with_one_closed_disk_marks_its_list_of_replicas_as_partial() {
+    run_scenario(|cluster| {
+        let name_hash = qvol_core::compute_name_hash(&cluster.get_config(VOLUME).name);
+        cluster.add_disk(A);
+        cluster.set_disk_failed(A, Slot(0), true);
+        cluster.restart(A);
+        cluster.run_for(from_millis(11_000));
+        let reply = cluster.call_host(A, HostCall::FindReplicas([name_hash].into()));
+        assert!(matches!(reply, Ok(qvol_core::Reply::PartialReplicas(_))), "{reply:?}");
+        cluster.set_disk_failed(A, Slot(0), false);
+    });
+}

@@ -1,6 +1,6 @@
 # The independent audit
 
-The simulator, the fault suite and `qvol check` came from the product's authors, so they can share
+The simulator, the fault suite and `qvol check` were written with the product, so they can share
 its misreadings. `audit/` was written from the promises and the manual, on libnbd, without reading
 `qvol-check`. The product's source was opened only to explain a failed run, and for the mutants.
 
@@ -29,7 +29,7 @@ its misreadings. `audit/` was written from the promises and the manual, on libnb
 |---|---|---|
 | P1, P2, atomic blocks, discards read as zeroes | README, guarantees, NBD | Every read, and a full read after each scenario |
 | P3: I/O, failover, reconnection, resync, moves | README, guarantees | Every scenario, with the store down |
-| P3: replacement; the zombie that resumes after 20 s | guarantees, the brief | `resume_replaced_controller` (new) |
+| P3: replacement; the zombie that resumes after 20 s | guarantees | `resume_replaced_controller` (new) |
 | P4, and no reply without a majority | README, guarantees | `lose_majority`, `kill_all_nodes`, the limit of 10 s |
 | Wiped and rolled-back disks do not vote | guarantees, runbook | `wipe_replica`, `roll_back_replica`, `wipe_during_move` (new) |
 | Moves survive faults, and can be aborted | runbook | `interrupt_move`, `overlap_faults`, `abort_move` (new) |
@@ -43,7 +43,7 @@ its misreadings. `audit/` was written from the promises and the manual, on libnb
 | An unreachable controller is reached through a member | architecture | `cut_one_link`, `block_one_direction` (new) |
 | Errors only for their causes | NBD | Every reply |
 | Idle memory is freed, removed replicas are deleted | storage, architecture | `--soak` (new) |
-| Power loss, a slow disk, one-way packet loss | runbook, the brief | `hosts.sh` on separate machines |
+| Power loss, a slow disk, one-way packet loss | runbook | `hosts.sh` on separate machines |
 
 Left to the product's own tests: full disks, TLS clients, certificates, drain, `recover`,
 `handover`, a lost or restored store, and the NBD limits. Left to the benchmarks: every target below 10 s.
@@ -101,7 +101,7 @@ The second round, from `ea5ccb3` on:
     showed the client's end alone. A second such wait ended before it could be inspected. Clients now use keepalive.
 12. **Audit: two limits of the new leak check were wrong.** The thread count included io_uring's workers, and
     failed on them. The memory limit of 16 MiB was within the noise, although only a build with finding 7 failed it.
-    Its new value of 32 MiB is looser; the idle limit became stricter, from 64 to 48 MiB. A second reader accepted
+    Its new value of 32 MiB is looser; the idle limit became stricter, from 64 to 48 MiB. An independent model-run review accepted
     the changes of findings 9 and 11 to 14.
 13. **Audit: `corrupt_replica` waited for deferred punches** (seed 313). The table showed the three remaining
     blocks as discarded or moved. It now counts live blocks only, and the same seed passes.
@@ -146,8 +146,8 @@ The third round:
 | Change | Verdict |
 |---|---|
 | A vote by an overloaded disk: the limit went from 12.65 to 10 s, with exactly one takeover | Stricter |
-| The retention scenario restarts the controller's host again, after a set-up that wraps the WAL | The reviewer's own change. It adds a restart and an assertion that the block is still corrupt after it |
-| The storage crash scenario's faults moved behind a trait | The reviewer's own change. The same draws in the same order |
+| The retention scenario restarts the controller's host again, after a set-up that wraps the WAL | Not checked independently. It adds a restart and an assertion that the block is still corrupt after it |
+| The storage crash scenario's faults moved behind a trait | Not checked independently. The same draws in the same order |
 | A new scenario of hedged reads gained a remote controller, and lost its run on the storage engine | Not as strict. That run was restored |
 | The overloaded disk's steps moved to a function, which a second scenario shares | As strict: the same steps and assertions |
 | An arena keeps as many chunks as were in use at once, not as many as were taken | New behaviour, with a stricter bound |
@@ -227,7 +227,7 @@ dropped data of large writes, but 3 in 1,000 requests are drawn from up to 600 K
     with mimalloc and a debug build; here it was 1 MiB at most. The limits were not changed.
 
 Node1 of seed 402 rose in every quarter (53, 63, 72 and 77 MiB), within the limit, and fell to 32 MiB when idle.
-A second reading of this round's changes to `retention.rs`, `backpressure.rs`, `stalls.rs`, `crash.rs` and `damage.rs` found each as
+A second reading of the third round's changes to `retention.rs`, `backpressure.rs`, `stalls.rs`, `crash.rs` and `damage.rs` found each as
 strict as before, or stricter. No test checked that the fifth probe in a row closes a TCP connection (`faults/reconnection.rs` does now), or the claim of finding 22.
 
 ## Runs after the third round's last fixes
@@ -283,8 +283,8 @@ and only their third replica moves. One episode on `6a501ce` failed with 10.9 s.
 **`recreate_volume` is new.** Its first version also cut the stale node off from its peers, and timed out: the command line
 still reached that node, which rightly refused the delete. It now pauses or kills the node.
 
-A second reader accepted all three, and noted that a soak passed if its sampling stopped early. That now fails. The check came after
-the soaks below, whose samples on `14ad76f` do span 30 minutes; a soak of 5 min (seed 803) passed with it, and nobody else has read it.
+An independent model-run review accepted all three, and noted that a soak passed if its sampling stopped early. That now fails. The check came after
+the soaks below, whose samples on `14ad76f` do span 30 minutes; a soak of 5 min (seed 803) passed with it, and it has had no review.
 Two notes remain: the blocks of a wholly discarded table page count as live, and `recreate_volume` hangs if its volume blocks.
 
 ### Findings

@@ -1,6 +1,6 @@
 # A crash leaked the space of large writes in flight
 
-**Found by** the author of [large writes](storage-large-writes.md).
+**Found** during the work on [large writes](storage-large-writes.md).
 
 **Symptom.** After four crashes of three nodes under scattered 1 MiB writes, and a discard of the whole volume, 16 MiB stayed allocated
 in all. Deleting the replica freed them.

@@ -8,7 +8,7 @@ After the next restart, no copy had the later writes.
 **Cause.** `qvol.socket` still listened, so a guest started the node again before the `mv`. The node then wrote to unlinked files. The idle probe
 could not cover that: it skips a busy disk, ignores ENOENT, and changes only the status.
 
-**Fix.** The docs stop the socket too. Every 0.1 s, and for each `ok-to-stop`, the shard [checks](../crates/qvol-node/src/wal_watch.rs) that its open directory still has the WAL's inode.
+**Fix.** The docs stop the socket too. Every 0.1 s, and for each `ok-to-stop`, the shard checks that its open directory still has the WAL's inode.
 If not, its thread waits, as on a hung disk, so `ok-to-stop` refuses the next host. Nor does the node record a clean stop.
 Dropping only its replies was not enough: write-back then created files in the former directory, which damaged the replica.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent model-run test of the [socket closer](bug-killed-node-keeps-sockets.md), whose own case omits systemd.
 
-**Symptom.** The data directory's XFS is frozen. The tester measured these waits of a guest, up to 48 s:
+**Symptom.** The data directory's XFS is frozen. A test measured these waits of a guest, up to 48 s:
 
 | Trigger | Wait | Disk not frozen |
 |---|---|---|

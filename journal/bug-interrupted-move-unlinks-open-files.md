@@ -8,7 +8,7 @@ After a restart all replicas were in doubt, and `recover` served old data.
 **Cause.** Only the WAL was watched. Write-backs went to unlinked inodes, and checkpoints then dropped the WAL's entries.
 
 **Fix.** A sync of a replica's file fails if the file has no link, unless the node has removed it. The existing handling of failed syncs follows.
-For idle replicas, the shard [scans](../crates/qvol-storage/src/file_disk/unlink_watch.rs) its open files when the directory changes, and for each `ok-to-stop`.
+For idle replicas, the shard scans its open files when the directory changes, and for each `ok-to-stop`.
 With an unlinked file, status reports `disk_unavailable`, and the disk does not confirm `ok-to-stop`. Its other replicas keep serving.
 
 **Tests.** `moved_directories.interrupted_move` fails without the fix. In `qvol-storage`,

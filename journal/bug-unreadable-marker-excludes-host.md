@@ -4,7 +4,7 @@
 
 **Symptom.** Status called a working host unreachable, and a create on three hosts failed, until the next write.
 
-**Cause.** The [idle probe](../crates/qvol-node/src/disk_probe.rs) tolerates one bad sector by reading a file's first and last block. A marker has only one.
+**Cause.** The idle probe tolerates one bad sector by reading a file's first and last block. A marker has only one.
 
 **Fix.** The state disk counts as failed only if the catalog's cache is unreadable too.
 

@@ -10,7 +10,7 @@
 
 **Test.** `reserved_ranges.large_write_inside_write_zeroes`.
 
-**Still open.** The same tester measured 40 s for a write of 4 KiB at the end of 192 MiB of zeroes, under a limit of 5 MB/s
+**Still open.** The same test measured 40 s for a write of 4 KiB at the end of 192 MiB of zeroes, under a limit of 5 MB/s
 (`reserved_ranges.small_write_inside_limited_write_zeroes`). No fix was tried. Two were rejected by reading:
 
 - Letting the write start, and omitting its blocks from the zeroes. If that write fails or covers part of a block, the request acknowledges zeroes that it has not written.

@@ -1,6 +1,6 @@
 # Verdicts on changed tests
 
-An independent model-run review, by a reader who made none of these changes. "Right" and "wrong" judge the old test.
+A model-run review, independent of these changes. "Right" and "wrong" judge the old test.
 
 ## Changes since 63c5d30
 
@@ -61,7 +61,7 @@ An independent model-run review, by a reader who made none of these changes. "Ri
 | B21 | A wait for a rotten block's copy; takeovers in 200 ms | Wrong | No other answer is right, and an invitation can be in flight. None of 6,000 seeds needed the first |
 | B22 | The herd's control | Wrong | It bounds the run without admission. The product's limit is unchanged |
 
-The reviewer changed three checks after their failures: the 3 s above, and the two under D3 and D5. A second reader accepted them by reading. The first replaces no bound at all,
+This review changed three checks after their failures: the 3 s above, and the two under D3 and D5. A second review accepted them by reading. The first replaces no bound at all,
 and applies only to a recovered volume with one voter. The second still compares every replica. In the third, a live client rightly holds the role.
 
 Independent model-run tests judged these later changes:

@@ -65,4 +65,4 @@ faults so that a noisy machine can be told from a slow product.
 about 100 ms after the create, before the two nodes without a replica had polled it, and then stopped all three
 replicas. No running node had ever heard the name, and `volume show` said so: no such volume on the hosts that
 answered, three did not. The test now waits until those nodes list the volume. Its assertions are unchanged.
-A second reader agreed that the test was wrong, and that the new one is as strict.
+An independent model-run review agreed that the test was wrong, and that the new one is as strict.

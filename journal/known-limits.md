@@ -76,7 +76,7 @@ entry. The entry now stays in the tail without its data. A takeover counts that 
 copy of the entry, and after the commit it is one corrupt block. The simulator counts such a replica
 out of a majority, as it did when the replica was condemned.
 
-A second reader found that this fix had added a defect. After a failed bypass write, the checkpoint
+An independent model-run review found that this fix had added a defect. After a failed bypass write, the checkpoint
 embedded the entry's missing data and became undecodable (fixed in d7d3f82).
 
 ## The last batch on the controller's own disk

@@ -9,7 +9,7 @@ starved CPU caused takeovers ([overload.md](overload.md)).
 
 ## Design
 
-`flow/latency.rs` has TCP's estimator for each peer and kind of exchange. The design asked for two kinds, memory and disk. There are four: a read
+`flow/latency.rs` has TCP's estimator for each peer and kind of exchange. The first plan had two kinds, memory and disk. There are four: a read
 carries data inwards and a write outwards, so a path that drops large frames fails one and not the other, and a lease is periodic.
 
 | Question | Choice | Why |

@@ -6,7 +6,7 @@ range is given. Their noise is 25% or more, so only large differences mean anyth
 
 ## The scheduler
 
-The design asked for deficit round robin. That needs a quantum, and a list of new flows to get a light request past 45 heavy ones, where a
+The first plan had deficit round robin. That needs a quantum, and a list of new flows to get a light request past 45 heavy ones, where a
 depth-1 writer of large entries is new each time. `flow::Scheduler` orders by virtual finish time instead: no constant, a pure `peek`,
 and one ordered map for all flows. Its clock is the last *start* time. With the finish time, as in self-clocked queueing, a light item waits
 for one item of every flow.

@@ -30,7 +30,7 @@ connections of both directions behind, which hide the worst case. So the transpo
 - A slow TLS handshake does not ask for a dial back, because it would double the handshakes of an overloaded fleet.
 - A timeout closes only connections of its own direction: the others carry the request to dial.
 - A peer's new dial proves that it has lost ours, unless the two crossed. The first version took a crossed dial with a
-  slow handshake for that proof, which a second reader found. Trusting only connections older than 10 s failed the third
+  slow handshake for that proof, which a model-run review found. Trusting only connections older than 10 s failed the third
   test. The silence is now judged at the time of the accept.
 - Not tried: a shorter timeout than 2 s, which would end connections on lossy links.
 

@@ -88,8 +88,8 @@ dropped messages in one of two runs, because each volume's send window is 8 MiB.
   let it pick any id, so the hash is SHA-256, and the top bit of an id tells frontends from hosts.
 - Certificates are valid from 1970, because a host may boot with a reset clock after a power cut.
 - TLS configs look up the current credentials in each handshake, so a reload needs no plumbing.
-  Session resumption is off, because it would outlive a removed CA. There is no revocation list: to
-  revoke a certificate, rotate the CA.
+  Session resumption is off, because it would outlive a removed CA. A single certificate is revoked
+  through [the policy](cluster-policy.md).
 
 ## A peer that can only dial
 

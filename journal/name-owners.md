@@ -20,13 +20,36 @@ Also rejected: a flag without the owner's id. A store that has lost the owner co
 
 ## What is impossible
 
-**An unnoticed restore.** Let the store be backed up at time t. In execution X a volume is then created on hosts H, which fail. The store is restored, and every other host loses its cache.
-In execution Y the hosts H fail at t, and the others lose their caches. The store and all running hosts have the same state in both. In Y a create of that name must succeed, or three dead hosts
+**An unnoticed restore.** Let the store be backed up at time t, after which all hosts but H are down. In execution X a volume is created on H, which then fail, and the store is restored.
+In execution Y the hosts H fail without a create. The other hosts return, and they and the store have the same state in both. In Y a create of that name must succeed, or three dead hosts
 would stop all creates. So it succeeds in X. The same holds for a create that is unfinished at t: in Y it must run, and X differs only by a tombstone that bounded storage has forgotten.
-The model needs that H, or a host with a later cache, is the only evidence.
+The proof assumes that a create needs only the store and three hosts. A protocol that stored each create on a majority of all hosts would escape it.
+
+The first version of this proof had the other hosts run, and lose their caches. That proves nothing: a host can tell that it has lost its cache, and could make creates wait as after a wipe.
+qvol does not, because one lost cache and two dead hosts would then stop creates. That case is part of the known issue.
 
 **The older volume.** In X the majority M of a volume fails, its name is given to another volume, and M returns while the store and every host that knows of that are unreachable.
 In Y the name is not reused, and the same are unreachable. M has the same state and gets the same messages. P3 and P4 make it serve its name in Y, so it does in X.
 
-Not covered by this proof, and so still a known issue: a volume that 0.3.0 created is not checked with a search, because that would cost every plain handshake 0.5 s in a store outage.
-It needs an unnoticed restore first. Nor does a lookup search if a running store names the older volume, as after a recovery under 0.2.0 whose hosts have yet to report.
+The proof does not cover a reachable host that knows only a little, such as one with a minority replica or a cached listing of the newer volume. Such a host answers no search.
+
+## What remains, and how to close it
+
+A volume that 0.3.0 created is checked neither with the store nor with a search, because that would cost every plain handshake a store read, or 0.5 s in a store outage. So it opens on a node
+whose cached catalog is old, which lasts up to 54 s after a restart of 600 hosts even if the store runs. Nor does a lookup search if a running store names the older volume, as after a
+recovery under 0.2.0 whose hosts have yet to report.
+
+| Option | Outcome |
+|---|---|
+| Check a volume only after its quorum was away | Not sufficient: three hosts that are cut off together keep their quorum while the name is reused, and a handshake can follow the end of the partition at once. Not cheaper either: after a restart of the fleet, every quorum was away |
+| A host that knows the newer volume sends `SetNameOwner` to the older one, without the store | Shortens the exposure, but not to zero, since the first handshake can precede it. The sender needs the catalog's `duplicates`: a plain listing does not show which volume is newer |
+| Check every plain handshake with the store and a search | Closes it, if every host that has a replica or a listing of another volume of that name answers. Not measured on 9,000 volumes |
+| One search for all names of a host, repeated at its start and when it regains the store or a peer. It answers no `FindName` until that search has ended | One broadcast for each host instead of each volume, like that of the witnesses. It leaves the time that a host needs to notice the end of a partition |
+
+The last two options also need an order of the two volumes, or else a leftover of a deleted volume would block its successor's name. The store's revision is none, because an unnoticed
+restore repeats it. A create could record its predecessor's id, so that any other volume of the name is a conflict. Neither option is built.
+
+## A name that only the creating node has heard of
+
+A create counted a host as surveyed if it had answered that node, but ignored that answer's volumes once the host was unreachable again, as it does for the old reports of retired hosts.
+With the reconciler down, the name got a second volume. While the key `surveyed` exists, such volumes now keep their names on every node.

@@ -331,6 +331,16 @@ fn lost_name_gets_no_second_volume_after_its_hosts_have_answered_one_node() {
     cluster.assert_name_is_taken(hosts[0]);
 }
 
+/// A known issue. The newer volume serves, so a search would find it.
+#[test]
+#[should_panic(expected = "the older volume opens")]
+fn returning_volume_refuses_its_lost_name_while_the_store_is_down() {
+    let (mut cluster, [old_volume, _]) = reuse_lost_name();
+    cluster.store_fault = StoreFault::Down;
+    cluster.start_hosts(OLD_HOSTS);
+    assert!(cluster.resolve_name(1, "disk") != Ok(old_volume), "the older volume opens");
+}
+
 /// Returns a cluster in which every host is down and has lost its cached volumes, after the old volume
 /// has served beside the new one.
 fn lose_caches_of_shared_name() -> (Cluster, [VolumeId; 2]) {

@@ -3,7 +3,8 @@
 
 After each round it prints the guest's longest wait, and what the deletions have left in
 memory, on disk and in the store. Then it restarts two nodes. Fails on wrong data, a
-failed request, or a disk that does not open.
+failed request, or a disk that does not open. With --without-store, the names are
+generated, and the store is down until the tombstones on the disks have settled.
 """
 
 import argparse
@@ -17,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 from common import Cluster, build_parser, parse_metrics, run_scenario
@@ -32,9 +34,12 @@ MAX_STORE_TOMBSTONE_COUNT = 4096
 
 
 class Churn:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, are_names_generated: bool) -> None:
         self.cluster = cluster
+        self.are_names_generated = are_names_generated
         self.deleted_count = 0
+        self.create_durations: list[float] = []
+        self.delete_durations: list[float] = []
 
     def get_layout(self) -> Any:
         return json.loads(self.cluster.run("dev", "status"))
@@ -65,17 +70,25 @@ class Churn:
             for start in range(0, len(indexes), batch_size):
                 names = [f"job-{index}" for index in indexes[start:][:batch_size]]
                 request = {"names": names, "size_bytes": 1 << 30}
-                for outcome in call_api("POST", "/v1/volumes", request):
+                if self.are_names_generated:
+                    request["generate_names"] = True
+                start_time = time.monotonic()
+                outcomes = call_api("POST", "/v1/volumes", request)
+                self.create_durations.append(time.monotonic() - start_time)
+                for outcome in outcomes:
                     if outcome["error"]:
                         raise BenchmarkError(f"a create returned {outcome}")
-                for name in names:
-                    call_api("DELETE", f"/v1/volumes/{name}")
+                for outcome in outcomes:
+                    start_time = time.monotonic()
+                    call_api("DELETE", f"/v1/volumes/{outcome['name']}")
+                    self.delete_durations.append(time.monotonic() - start_time)
 
     def run_round(self, volume_count: int, batch_size: int) -> None:
         nodes = self.get_layout()["nodes"]
         uri = f"nbd+unix:///bystander?socket={nodes[0]['nbd_socket']}"
         stop_path = self.cluster.directory / f"stop-{self.deleted_count}"
         indexes = range(self.deleted_count, self.deleted_count + volume_count)
+        self.create_durations, self.delete_durations = [], []
         start = time.monotonic()
         with ThreadPoolExecutor(1 + CLIENT_COUNT) as executor:
             bystander = executor.submit(
@@ -102,6 +115,8 @@ class Churn:
         self.deleted_count += volume_count
         print(
             f"{self.deleted_count} deleted, {rate:.0f} a second; "
+            f"median create request {median(self.create_durations) * 1000:.0f} ms, "
+            f"delete {median(self.delete_durations) * 1000:.0f} ms; "
             f"the guest's longest wait {report['longest_stall_ms']:.0f} ms; "
             f"{self.describe_usage()}",
             flush=True,
@@ -141,6 +156,8 @@ class Churn:
             "the disks have forgotten their old tombstones",
             lambda: self.count_disk_tombstones() <= MAX_DISK_TOMBSTONE_COUNT,
         )
+        if self.are_names_generated:
+            self.cluster.run("dev", "store", "restore")
         wait_until(
             "the store has forgotten its old tombstones",
             lambda: self.count_store_tombstones() <= MAX_STORE_TOMBSTONE_COUNT,
@@ -178,7 +195,9 @@ def run_churn(options: argparse.Namespace, directory: Path) -> None:
             *(f"--set={setting}" for setting in settings),
         )
         cluster.run("volume", "create", "bystander", "--size=1GiB")
-        churn = Churn(cluster)
+        churn = Churn(cluster, options.without_store)
+        if options.without_store:
+            cluster.run("dev", "store", "stall")
         while (remaining_count := options.count - churn.deleted_count) > 0:
             churn.run_round(min(remaining_count, options.round), options.batch)
         if options.old_qvol:
@@ -199,6 +218,9 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=132_000, help="volumes in all")
     parser.add_argument("--round", type=int, default=12_000, help="volumes in a round")
     parser.add_argument("--batch", type=int, default=16, help="volumes in a create")
+    parser.add_argument(
+        "--without-store", action="store_true", help="generate names during an outage"
+    )
     parser.add_argument(
         "--old-qvol", type=Path, help="run the rounds with this binary, then upgrade"
     )

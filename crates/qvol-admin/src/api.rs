@@ -332,7 +332,7 @@ async fn list_volumes(State(service): Shared) -> JsonResult<Vec<VolumeReport>> {
     Ok(Json(volumes.into_iter().map(|volume| volume.report).collect()))
 }
 
-/// Creates volumes, and returns when each is writable or has failed. Needs the store.
+/// Creates volumes, and returns when each is writable or has failed. Needs the store, unless the names are generated.
 #[utoipa::path(post, path = "/v1/volumes", request_body = CreateRequest, responses((status = OK, description = "Success", body = Vec<CreateOutcome>)))]
 async fn create_volumes(
     State(service): Shared,
@@ -354,7 +354,7 @@ async fn get_volume(
     Ok(Json(volume.into_detailed_report()))
 }
 
-/// Reads the volume's version, and then deletes the volume and its data. Needs the store.
+/// Reads the volume's version, and then deletes the volume and its data.
 #[utoipa::path(delete, path = "/v1/volumes/{name}", params(Name, IdQuery, DeleteQuery), responses((status = OK, description = "Success")))]
 async fn delete_volume(
     State(service): Shared,
@@ -373,7 +373,7 @@ async fn get_version(
     service.read_version(&selector).await.map(Json)
 }
 
-/// Runs a command if the volume still has the expected id and version. A delete needs the store.
+/// Runs a command if the volume still has the expected id and version.
 #[utoipa::path(post, path = "/v1/volumes/{name}/commands", params(Name, IdQuery), request_body = CommandRequest, responses((status = OK, description = "Success", body = CommandReport)))]
 async fn send_command(
     State(service): Shared,
@@ -405,7 +405,7 @@ async fn abandon_volume(
     service.abandon_volume(&selector, &plan).await
 }
 
-/// Grows a volume. Needs the store.
+/// Grows a volume.
 #[utoipa::path(put, path = "/v1/volumes/{name}/size", params(Name, IdQuery), request_body = ResizeRequest, responses((status = OK, description = "Success")))]
 async fn resize_volume(
     State(service): Shared,
@@ -413,12 +413,7 @@ async fn resize_volume(
     Body(ResizeRequest { size_bytes, allow_oversize }): Body<ResizeRequest>,
 ) -> ApiResult<()> {
     service.check_volume_size(size_bytes, allow_oversize).await?;
-    let location = match selector.id {
-        Some(_) => Some(service.cluster.select_volume(&selector).await?.1.location),
-        None => None,
-    };
-    let operation = Operation::ResizeVolume { name: selector.name, location, size_bytes };
-    service.execute_intent(operation).await
+    service.resize_volume(selector, size_bytes).await
 }
 
 /// Starts to replace the replica on one host. The volume's `is_moving` is true until that ends.

@@ -141,6 +141,9 @@ impl CommandTarget for Service {
     }
 
     async fn cancel_create(&self, name: &str) -> ApiResult<()> {
+        if self.catalog.get_health().is_unavailable() {
+            return Err(ApiError::unavailable("the store is unavailable"));
+        }
         self.execute_intent(Operation::CancelCreate(name.into())).await
     }
 }

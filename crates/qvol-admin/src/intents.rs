@@ -1,20 +1,23 @@
-//! The requests that need the store: they become intents, which the catalog's reconciler finishes.
+//! The requests that go through the catalog. Most become intents, which its reconciler finishes.
 
 use std::time::Duration;
 
 use qvol_catalog::{
     IntentError, Operation, OperationReply, OperationResult, StoreHealth, StoreState, VolumeSpec,
 };
+use qvol_core::{Call, CallError, NameKind, VolumeCall, VolumeSelector};
 
 use crate::{latency::get_unix_time, service::Service, *};
 
 const CREATE_TIMEOUT: Duration = Duration::from_secs(90);
 const STORE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Covers a takeover.
+const RESIZE_TIMEOUT: Duration = Duration::from_secs(8);
 const INTENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Service {
     pub async fn create_volumes(&self, request: CreateRequest) -> ApiResult<Vec<CreateOutcome>> {
-        let CreateRequest { names, size_bytes, nodes, allow_oversize } = request;
+        let CreateRequest { names, generate_names, size_bytes, nodes, allow_oversize } = request;
         if !(1..=MAX_CREATE_BATCH).contains(&names.len()) || nodes.len() > qvol_core::REPLICA_COUNT
         {
             return Err(ApiError::invalid(format!(
@@ -30,13 +33,64 @@ impl Service {
             size_bytes,
             nodes: nodes.clone(),
         });
-        let results = self.catalog.create_volumes(specs.collect(), CREATE_TIMEOUT).await?;
-        let errors = results.into_iter().map(|result| result.err().map(ApiError::from));
-        Ok(names
-            .into_iter()
-            .zip(errors)
-            .map(|(name, error)| CreateOutcome { name, error })
-            .collect())
+        let results =
+            self.catalog.create_volumes(specs.collect(), generate_names, CREATE_TIMEOUT).await?;
+        let outcomes = names.into_iter().zip(results).map(|(name, result)| match result {
+            Ok(location) if generate_names => CreateOutcome {
+                name: NameKind::Generated.format_name(&name, location.volume),
+                error: None,
+            },
+            result => CreateOutcome { name, error: result.err().map(ApiError::from) },
+        });
+        Ok(outcomes.collect())
+    }
+
+    /// The volume's quorum decides. The store only keeps the request while there is no majority.
+    pub async fn resize_volume(&self, selector: VolumeSelector, size_bytes: u64) -> ApiResult<()> {
+        let name = &selector.name;
+        let is_store_down = self.catalog.get_health().is_unavailable();
+        let mut location = None;
+        // The store may not list a generated name yet.
+        if selector.id.is_some() || NameKind::Generated.matches_name(name) {
+            location = Some(self.cluster.select_volume(&selector).await?.1.location);
+        }
+        let mut store_error = None;
+        if !is_store_down {
+            let (name, location) = (name.clone(), location.clone());
+            match self.execute_intent(Operation::ResizeVolume { name, location, size_bytes }).await
+            {
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable
+                        && error.outcome != Some(Outcome::Pending) =>
+                {
+                    store_error = Some(error);
+                }
+                result => return result,
+            }
+        }
+        let resize = async {
+            let location = match location {
+                Some(location) => location,
+                None => self.cluster.select_volume(&selector).await?.1.location,
+            };
+            tracing::info!(volume = name, size_bytes, "admin request: resize without the store");
+            let call = Call::Volume(location, VolumeCall::Resize { size_bytes });
+            self.cluster.call(call, RESIZE_TIMEOUT).await.map(drop).map_err(|error| match error {
+                CallError::Timeout => ApiError::unavailable(format!(
+                    "volume {name} has no reachable majority, and the store is unavailable. The \
+                     resize may take effect now or later: retry"
+                ))
+                .with_outcome(Outcome::Unknown),
+                CallError::Deleted => ApiError::volume_not_found(name),
+                error => ApiError::from_call("resize the volume", &error),
+            })
+        };
+        // An intent that may be recorded can still take effect.
+        let unknown_outcome = store_error.filter(|it| it.outcome == Some(Outcome::Unknown));
+        resize.await.map_err(|error| match error.kind {
+            ErrorKind::Unavailable => unknown_outcome.unwrap_or(error),
+            _ => error,
+        })
     }
 
     pub async fn execute_intent(&self, operation: Operation) -> ApiResult<()> {

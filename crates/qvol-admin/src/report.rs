@@ -401,6 +401,9 @@ pub struct OperationSample {
 pub struct CreateRequest {
     /// At most 1,024.
     pub names: Vec<String>,
+    /// Each name is a prefix, which may repeat, and the outcome has the whole name. Needs no store.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub generate_names: bool,
     pub size_bytes: u64,
     /// Accepts a size above both 256 GiB and ten times the largest disk.
     #[serde(default)]
@@ -413,6 +416,7 @@ pub struct CreateRequest {
 /// The outcome for one name of a [`CreateRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CreateOutcome {
+    /// The prefix, if no name was generated because of `error`.
     pub name: String,
     /// Null if the volume was created and is writable.
     pub error: Option<crate::ApiError>,

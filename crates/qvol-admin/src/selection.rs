@@ -90,14 +90,16 @@ impl Survey {
         })
     }
 
-    /// Includes the listed volume, even if another serves: its hosts may only be down.
+    /// Includes the listed volume and a recorded owner, even if another serves: their hosts may only be down.
     fn list_candidates(&self, name: &str) -> Vec<SurveyedVolume> {
         let mut volumes = self.find_volumes(name);
-        if let Some(listed) = self.catalog.volumes.get(name)
-            && !self.is_deleted(listed.volume)
-            && volumes.iter().all(|volume| volume.location.volume != listed.volume)
-        {
-            volumes.push(self.describe_unknown(name, listed));
+        let owners = volumes.iter().filter_map(|it| it.config.as_ref()?.name_owner.clone());
+        for known in Vec::from_iter(owners.chain(self.catalog.volumes.get(name).cloned())) {
+            if !self.is_deleted(known.volume)
+                && volumes.iter().all(|volume| volume.location.volume != known.volume)
+            {
+                volumes.push(self.describe_unknown(name, &known));
+            }
         }
         volumes
     }

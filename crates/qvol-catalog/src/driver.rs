@@ -72,9 +72,14 @@ impl Catalog {
     pub async fn create_volumes(
         &self,
         specs: Vec<VolumeSpec>,
+        are_names_generated: bool,
         timeout: Duration,
     ) -> Result<Vec<Result<VolumeLocation, IntentError>>, IntentError> {
-        match self.execute(Operation::CreateVolumes(specs), timeout).await? {
+        let operation = match are_names_generated {
+            true => Operation::CreateGeneratedVolumes(specs),
+            false => Operation::CreateVolumes(specs),
+        };
+        match self.execute(operation, timeout).await? {
             OperationReply::Created(results) => Ok(results),
             reply => unreachable!("CreateVolumes returned {reply:?}"),
         }

@@ -20,13 +20,15 @@ pub struct VolumeSpec {
 pub enum Operation {
     /// Returns [`OperationReply::Created`] when each volume is writable or has failed.
     CreateVolumes(Vec<VolumeSpec>),
+    /// The same without the store. Each name is a prefix for [`qvol_core::NameKind::Generated`].
+    CreateGeneratedVolumes(Vec<VolumeSpec>),
     ResizeVolume {
         name: String,
         /// Selects the volume that the caller saw. Without it, the name does.
         location: Option<VolumeLocation>,
         size_bytes: u64,
     },
-    /// Sends one step of a delete, if the store is up, and records a deletion there. It is no intent.
+    /// Sends one step of a delete, and records a deletion if the store is up. It is no intent.
     /// Returns [`OperationReply::Outcome`], which is done if the volume is deleted by any command.
     SendDeleteCommand { name: String, location: VolumeLocation, command: Command },
     /// Deletes the volume once it has a majority, unless it has a write past both `last_index` and

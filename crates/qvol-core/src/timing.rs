@@ -39,6 +39,8 @@ pub(crate) const CLIENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const FENCE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// A declared successor that has not connected within this time is dropped.
 pub(crate) const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a host remembers who activated a new volume. Covers its first election.
+pub(crate) const CREATOR_RETENTION: Duration = Duration::from_secs(1);
 /// Links are reliable while they last, so a retransmission of bulk data is rarely useful sooner.
 pub(crate) const RETRANSMIT_INTERVAL: Duration = from_millis(500);
 /// A shard that has not confirmed the deletion of a replica is asked again at least this often.

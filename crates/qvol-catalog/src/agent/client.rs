@@ -5,7 +5,7 @@ use std::{cell::Cell, collections::BTreeSet, rc::Rc, time::Duration};
 use futures::{StreamExt, channel::oneshot, stream};
 use qvol_core::{
     CallError, CatalogCopy, ClusterPolicy, Command, CommandAction, CommandOutcome, NodeId,
-    REPLICA_COUNT, VolumeLocation, flow::Backoff, validate_chosen_name, validate_name,
+    REPLICA_COUNT, VolumeId, VolumeLocation, flow::Backoff, validate_chosen_name, validate_name,
     validate_size,
 };
 
@@ -15,6 +15,7 @@ use super::{
     create::{build_exists_error, build_reserved_error, find_existing_volume, get_outcome},
     deletion::{cancel_create, send_command, write_tombstone},
     follow::update_record,
+    generated_names::create_generated_volume,
     intent::list_intents,
     intent_driver::start_driving,
     io::Failure,
@@ -28,6 +29,8 @@ use crate::{records::*, *};
 const STORE_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
 /// Covers a takeover, after which the new controller knows the outcome.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
+/// Bounds what a store that has just failed adds to a delete.
+const DELETION_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a host that is still joining or has just returned.
 const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the wait for the local catalog to show a change that is already complete.
@@ -54,10 +57,18 @@ pub(super) async fn run_operation(
     let deadline = io.get_time() + timeout.min(MAX_TIMEOUT);
     let request = Request { context, deadline, has_store_failed: Cell::new(false) };
     validate_operation(&operation).map_err(IntentError::Invalid)?;
-    request.retry(async || context.syncer.refresh().await).await?;
+    if !matches!(
+        operation,
+        Operation::CreateGeneratedVolumes(_) | Operation::SendDeleteCommand { .. }
+    ) {
+        request.retry(async || context.syncer.refresh().await).await?;
+    }
     let reply = match operation {
         Operation::CreateVolumes(specs) => {
-            OperationReply::Created(request.create_volumes(specs).await)
+            request.create_volumes(specs, Request::create_volume).await
+        }
+        Operation::CreateGeneratedVolumes(specs) => {
+            return Ok(request.create_volumes(specs, Request::create_generated_volume).await);
         }
         Operation::ResizeVolume { name, location: Some(location), size_bytes } => {
             request.resize_volume(&name, location, size_bytes).await?
@@ -66,7 +77,7 @@ pub(super) async fn run_operation(
             request.resize_named_volume(&name, size_bytes).await?
         }
         Operation::SendDeleteCommand { name, location, command } => {
-            request.send_delete_command(name, location, command).await?
+            return request.send_delete_command(name, location, command).await;
         }
         Operation::QueueDelete { name, location, last_index, tail } => {
             request.run_intent(Action::Delete { name, location, last_index, tail }).await?
@@ -148,11 +159,18 @@ async fn describe_intents(context: &Context) -> Result<Vec<PendingIntent>, Failu
 
 fn validate_operation(operation: &Operation) -> Result<(), String> {
     match operation {
-        Operation::CreateVolumes(specs) if specs.len() > MAX_BATCH_SIZE => Err(format!(
-            "a batch of {} volumes exceeds the limit of {MAX_BATCH_SIZE}: split it",
-            specs.len()
-        )),
-        Operation::CreateVolumes(specs) => specs.iter().try_for_each(validate_spec),
+        Operation::CreateVolumes(specs) | Operation::CreateGeneratedVolumes(specs)
+            if specs.len() > MAX_BATCH_SIZE =>
+        {
+            Err(format!(
+                "a batch of {} volumes exceeds the limit of {MAX_BATCH_SIZE}: split it",
+                specs.len()
+            ))
+        }
+        Operation::CreateVolumes(specs) => {
+            specs.iter().try_for_each(|it| validate_chosen_name(&it.name).and(validate_spec(it)))
+        }
+        Operation::CreateGeneratedVolumes(specs) => specs.iter().try_for_each(validate_spec),
         Operation::ResizeVolume { name, size_bytes, .. } => {
             validate_name(name).and(validate_size(*size_bytes))
         }
@@ -173,7 +191,7 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
 }
 
 fn validate_spec(spec: &VolumeSpec) -> Result<(), String> {
-    validate_chosen_name(&spec.name)?;
+    validate_name(&spec.name)?;
     validate_size(spec.size_bytes)?;
     spec.nodes.iter().try_for_each(|name| validate_name(name))?;
     if spec.nodes.len() > REPLICA_COUNT || BTreeSet::from_iter(&spec.nodes).len() < spec.nodes.len()
@@ -296,17 +314,28 @@ impl Request<'_> {
     async fn create_volumes(
         &self,
         specs: Vec<VolumeSpec>,
-    ) -> Vec<Result<VolumeLocation, IntentError>> {
+        create_volume: impl AsyncFn(&Self, VolumeSpec, Duration) -> Result<VolumeLocation, IntentError>,
+    ) -> OperationReply {
         let placement_deadline = self.deadline.min(self.context.io.get_time() + PLACEMENT_TIMEOUT);
         let create =
-            async |(index, spec)| (index, self.create_volume(spec, placement_deadline).await);
+            async |(index, spec)| (index, create_volume(self, spec, placement_deadline).await);
         let creates = stream::iter(specs.into_iter().enumerate()).map(create);
         let concurrency = (self.context.syncer.state.borrow().host_count
             * CONCURRENT_CREATES_PER_HOST)
             .clamp(MIN_CONCURRENT_CREATE_COUNT, MAX_CONCURRENT_CREATE_COUNT);
         let mut results: Vec<_> = creates.buffer_unordered(concurrency).collect().await;
         results.sort_by_key(|(index, _)| *index);
-        results.into_iter().map(|(_, result)| result).collect()
+        OperationReply::Created(results.into_iter().map(|(_, result)| result).collect())
+    }
+
+    async fn create_generated_volume(
+        &self,
+        spec: VolumeSpec,
+        placement_deadline: Duration,
+    ) -> Result<VolumeLocation, IntentError> {
+        self.retry(async || self.context.survey_recently().await).await?;
+        self.wait_for_hosts(&spec, placement_deadline).await?;
+        create_generated_volume(self.context, &spec, self.deadline).await
     }
 
     async fn create_volume(
@@ -447,10 +476,25 @@ impl Request<'_> {
                 )));
             }
         }
-        // If this fails, the catalog follows the hosts' reports.
-        let write = async || Ok(write_tombstone(self.context, location.volume, &name).await?);
-        let _ = self.retry_or_explain(write).await;
+        self.record_deletion(location.volume, &name).await;
         Ok(OperationReply::Outcome(CommandOutcome::Done))
+    }
+
+    /// Frees `name` if the store answers soon. Otherwise the catalog follows the hosts' reports.
+    async fn record_deletion(&self, volume: VolumeId, name: &str) {
+        let (context, io) = (self.context, &self.context.io);
+        context.surveyor.state.borrow_mut().volumes.mark_deleted(volume);
+        if io.health.borrow().is_unavailable() {
+            return;
+        }
+        let write = async || {
+            context.syncer.refresh().await?;
+            Ok(write_tombstone(context, volume, name).await?)
+        };
+        let deadline = io.get_time() + DELETION_RECORD_TIMEOUT;
+        if let Some(Ok(())) = io.run_until(deadline, self.retry_or_explain(write)).await {
+            io.run_until(io.get_time() + FINAL_SYNC_TIMEOUT, context.syncer.refresh()).await;
+        }
     }
 
     /// Commits `change` of the policy together with `transaction`.

@@ -5,7 +5,13 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 use futures::channel::oneshot;
 use qvol_core::{NodeId, VolumeLocation};
 
-use super::{commit::Committer, io::Io, probe::Prober, survey::Surveyor, sync::Syncer};
+use super::{
+    commit::Committer,
+    io::{Failure, Io},
+    probe::Prober,
+    survey::Surveyor,
+    sync::Syncer,
+};
 use crate::{
     IntentError,
     records::{Action, Intent},
@@ -45,6 +51,12 @@ impl Context {
 
     pub fn spawn(self: &Rc<Self>, task: impl AsyncFnOnce(&Rc<Self>) + 'static) {
         self.io.spawn(self, task);
+    }
+
+    /// Asks the hosts for their status, unless that was done within a poll interval. Needs no store.
+    pub async fn survey_recently(&self) -> Result<(), Failure> {
+        let max_age = self.syncer.state.borrow().get_poll_interval();
+        self.surveyor.survey_hosts(max_age).await
     }
 
     pub fn build_intent(&self, action: Action) -> Intent {

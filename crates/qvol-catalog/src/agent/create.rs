@@ -48,8 +48,7 @@ pub(super) async fn find_existing_volume(
     context: &Rc<Context>,
     name: &str,
 ) -> Result<Option<VolumeRecord>, Failure> {
-    let max_age = context.syncer.state.borrow().get_poll_interval();
-    context.surveyor.survey_hosts(max_age).await?;
+    context.survey_recently().await?;
     let records =
         Vec::from_iter(context.surveyor.state.borrow().volumes.find_volumes(name).cloned());
     for record in records {
@@ -155,7 +154,7 @@ pub(super) async fn place_volume(
     Err(StoreError::Conflict.into())
 }
 
-async fn create_pending_replicas(
+pub(super) async fn create_pending_replicas(
     context: &Rc<Context>,
     spec: &VolumeSpec,
     volume: VolumeId,
@@ -240,6 +239,27 @@ async fn find_other_volume(
     Err(Failure::Cluster("another attempt to create this name has pending replicas".into()))
 }
 
+pub(super) fn build_first_config(
+    spec: &VolumeSpec,
+    name: String,
+    volume: VolumeId,
+    members: &[Member],
+) -> VolumeConfig {
+    let mut config = VolumeConfig::new(volume, name, spec.size_bytes, members.to_vec());
+    let is_named = |it: &&Member| spec.nodes.iter().any(|name| NodeId::from_name(name) == it.node);
+    config.pinned_replicas = members.iter().filter(is_named).map(|it| it.replica).collect();
+    config
+}
+
+/// Returns how many voters of `config` answered that their replica does not exist.
+pub(super) async fn activate_replicas(context: &Context, config: &VolumeConfig) -> usize {
+    let activate = |member: &Member| {
+        context.io.call_host(member.node, HostCall::ActivateVolume(Box::new(config.clone())))
+    };
+    let results = join_all(config.voters.iter().map(activate)).await;
+    results.iter().filter(|result| **result == Err(CallError::NotFound)).count()
+}
+
 pub(super) async fn activate_volume(
     context: &Rc<Context>,
     intent: &Intent,
@@ -255,16 +275,8 @@ pub(super) async fn activate_volume(
         discard_pending_replicas(context, volume, nodes);
         return Ok(None);
     }
-    let mut config =
-        VolumeConfig::new(volume, spec.name.clone(), spec.size_bytes, members.to_vec());
-    let is_named = |it: &&Member| spec.nodes.iter().any(|name| NodeId::from_name(name) == it.node);
-    config.pinned_replicas = members.iter().filter(is_named).map(|it| it.replica).collect();
-    let activate = |member: &Member| {
-        context.io.call_host(member.node, HostCall::ActivateVolume(Box::new(config.clone())))
-    };
-    let results = join_all(members.iter().map(activate)).await;
-    let missing_count =
-        results.iter().filter(|result| **result == Err(CallError::NotFound)).count();
+    let config = build_first_config(spec, spec.name.clone(), volume, members);
+    let missing_count = activate_replicas(context, &config).await;
     let location = VolumeLocation::from(&config);
     let record = match context.io.call_volume(&location, VolumeCall::GetStatus).await {
         Ok(status) => VolumeRecord::from(&*status.config),
@@ -307,6 +319,6 @@ pub(super) async fn activate_volume(
     Ok(result.map(|()| None)?)
 }
 
-fn build_deleted_error(name: &str) -> IntentError {
+pub(super) fn build_deleted_error(name: &str) -> IntentError {
     IntentError::NotFound(format!("volume {name} was created and has been deleted since"))
 }

@@ -11,6 +11,7 @@ mod create;
 mod deletion;
 mod duplicates;
 mod follow;
+mod generated_names;
 mod intent;
 mod intent_driver;
 mod io;

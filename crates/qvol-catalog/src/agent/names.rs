@@ -3,7 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use futures::future::join_all;
-use qvol_core::{Call, NameQuery, Reply, StoredName, flow::Backoff};
+use qvol_core::{Call, NameKind, NameQuery, Reply, StoredName, flow::Backoff};
 
 use super::{context::Context, io::CALL_TIMEOUT};
 use crate::{MAX_OPERATION_COUNT, StoreError, StoreRequest, records::*};
@@ -61,7 +61,7 @@ async fn read_names(
             && find_entry(REPAIRED_KEY).and_then(decode) == Some(history)
             && (history, head_revision) >= (known_history, known_head_revision)
     });
-    let read_name = |query| {
+    let read_name = |query: &NameQuery| {
         let [record, intent] = get_keys(query).map(|key| find_entry(&key));
         match record {
             // A create returns once the volume is writable, which can be before its record is.
@@ -71,6 +71,8 @@ async fn read_names(
                 Some(record) => StoredName::Present(record.get_location()),
                 None => StoredName::Unknown,
             },
+            // The store learns of such a volume only after its create has returned.
+            None if NameKind::Generated.matches_name(&query.name) => StoredName::Unknown,
             None => StoredName::Absent,
         }
     };

@@ -11,6 +11,7 @@ mod random;
 mod repair;
 mod reporting;
 mod retirement;
+mod store_outages;
 mod tombstones;
 mod upgrade;
 

@@ -12,7 +12,7 @@ use crate::cluster::*;
 
 pub const SIZE_BYTES: u64 = 1 << 20;
 
-fn build_spec(name: &str, pinned: &[usize]) -> VolumeSpec {
+pub fn build_spec(name: &str, pinned: &[usize]) -> VolumeSpec {
     let nodes = pinned.iter().map(|index| get_host_name(*index)).collect();
     VolumeSpec { name: name.into(), size_bytes: SIZE_BYTES, nodes }
 }

@@ -29,6 +29,11 @@ impl NameKind {
         let prefix = strip_id_suffix(base_name).unwrap_or(base_name);
         format!("{prefix:.MAX_PREFIX_LENGTH$}{}{volume}", self.get_separator())
     }
+
+    /// Whether `name` has the form of this kind.
+    pub fn matches_name(self, name: &str) -> bool {
+        strip_id_suffix(name).is_some_and(|it| name[it.len()..].starts_with(self.get_separator()))
+    }
 }
 
 fn strip_id_suffix(name: &str) -> Option<&str> {

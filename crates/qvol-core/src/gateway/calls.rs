@@ -176,8 +176,12 @@ impl Gateway {
                 }))
             }
             _ => {
-                if let HostCall::TombstoneVolume(volume) = call {
-                    self.controllers.remove(&volume);
+                match &call {
+                    HostCall::TombstoneVolume(volume) => _ = self.controllers.remove(volume),
+                    HostCall::ActivateVolume(config) => {
+                        self.record_creator(config.volume, from.node)
+                    }
+                    _ => {}
                 }
                 let caller = Caller {
                     endpoint: from,

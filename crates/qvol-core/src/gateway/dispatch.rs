@@ -237,7 +237,7 @@ impl Gateway {
         }
     }
 
-    fn send_location(&mut self, to: NodeId, volume: VolumeId) {
+    pub(super) fn send_location(&mut self, to: NodeId, volume: VolumeId) {
         // A node that was only the volume's controller still knows its successor.
         let remembered = || {
             let route = self.context.routes.get(volume).filter(|_| to != self.context.id)?;

@@ -5,6 +5,7 @@ mod broadcasts;
 mod calls;
 pub(crate) mod candidate;
 pub(crate) mod controller;
+mod creators;
 mod disk_changes;
 mod dispatch;
 pub(crate) mod frontend;
@@ -125,6 +126,7 @@ pub struct Gateway {
     published_statuses: PublishedStatuses,
     candidates: BTreeMap<VolumeId, Candidate>,
     lookups: Lookups,
+    creators: creators::Creators,
     store_queries: StoreQueries,
     calls: BTreeMap<u64, OutgoingCall>,
     gossip: Gossip,
@@ -168,6 +170,7 @@ impl Gateway {
             published_statuses: PublishedStatuses::default(),
             candidates: BTreeMap::new(),
             lookups: Lookups::default(),
+            creators: BTreeMap::new(),
             store_queries: StoreQueries::default(),
             calls: BTreeMap::new(),
             gossip: Gossip::default(),
@@ -236,6 +239,8 @@ impl Gateway {
                     self.controllers.remove(&volume);
                 } else if !self.is_host() {
                     self.publish_new_config(volume);
+                } else {
+                    self.notify_creator(volume);
                 }
             }
         }

@@ -134,6 +134,7 @@ impl Gateway {
                 self.forward_stamps(true)
             }
             self.remove_old_statuses();
+            self.remove_expired_creators();
             self.shard_calls.remove_abandoned(&self.context);
             self.locate_orphans();
             self.context.routes.remove_idle(self.context.now);

@@ -107,6 +107,7 @@ impl ImportArgs {
     fn create_volume(&self, client: &Client) -> Result<(), ApiError> {
         let (names, nodes) = (vec![self.name.clone()], self.nodes.clone());
         let outcomes = client.create_volumes(&CreateRequest {
+            generate_names: false,
             names,
             size_bytes: SECTOR_BYTES,
             allow_oversize: false,

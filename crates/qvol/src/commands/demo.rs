@@ -166,6 +166,7 @@ impl Demo {
     fn create_volumes(&self) -> anyhow::Result<()> {
         let request = CreateRequest {
             allow_oversize: false,
+            generate_names: false,
             names: VOLUME_NAMES.map(String::from).into(),
             size_bytes: VOLUME_BYTES,
             nodes: REPLICA_NODES.map(String::from).into(),

@@ -50,6 +50,13 @@ impl NewListings {
                 self.unconfirmed.insert(name, (listed.volume, now + REPORT_TIMEOUT));
             }
         }
+        // The last reports are from before the outage, in which a volume may be deleted and forgotten.
+        if context.io.health.borrow().is_unavailable() {
+            self.unconfirmed
+                .values_mut()
+                .for_each(|(_, due_time)| *due_time = now + REPORT_TIMEOUT);
+            return Ok(());
+        }
         if !context.syncer.state.borrow().is_leader() {
             self.unconfirmed.retain(|_, (_, due_time)| now < *due_time + RETENTION);
             return Ok(());

@@ -1,0 +1,218 @@
+//! Creates with generated names, and deletes, while the store is down.
+
+use std::time::Duration;
+
+use qvol_catalog::*;
+use qvol_core::{
+    Call, CallError, Command, CommandAction, CommandId, CommandOutcome, DeleteCondition, HostCall,
+    NameKind, Reply, Settings, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
+};
+
+use crate::{CONVERGENCE_TIME, cluster::*, from_secs, operations::*};
+
+const MAX_SETTLED_COUNT: usize = 4;
+/// Exceeds the hour after which a pending replica expires.
+const EXPIRY_TIME: Duration = from_secs(3700);
+
+fn start_cluster(host_count: usize) -> Cluster {
+    let settings =
+        Settings { max_settled_tombstone_count: MAX_SETTLED_COUNT, ..Settings::default() };
+    let mut cluster = Cluster::with_settings(host_count, host_count, 0, settings);
+    cluster.run_for(from_secs(15));
+    cluster
+}
+
+fn set_store_fault(cluster: &mut Cluster, fault: StoreFault) {
+    cluster.store_fault = fault;
+    cluster.run_for(CONVERGENCE_TIME);
+}
+
+fn get_name(location: &VolumeLocation) -> String {
+    NameKind::Generated.format_name("job", location.volume)
+}
+
+fn start_create(cluster: &mut Cluster, pinned: &[usize]) -> u64 {
+    cluster.start_operation(0, Operation::CreateGeneratedVolumes(vec![build_spec("job", pinned)]))
+}
+
+fn create_volume(cluster: &mut Cluster, pinned: &[usize]) -> VolumeLocation {
+    let token = start_create(cluster, pinned);
+    get_single_location(cluster.wait_for_result(token)).unwrap()
+}
+
+/// Returns the config that the volume had.
+fn delete_volume(cluster: &mut Cluster, location: &VolumeLocation) -> VolumeConfig {
+    let reply = cluster.run_call(0, Call::Volume(location.clone(), VolumeCall::GetStatus));
+    let Ok(Reply::Volume(status)) = reply else { panic!("unexpected reply {reply:?}") };
+    let command = Command {
+        id: CommandId(cluster.rng.u64(..)),
+        expected_version: status.config.version,
+        action: CommandAction::Delete(DeleteCondition::Unused),
+    };
+    let (name, location) = (status.config.name.clone(), location.clone());
+    let result = cluster.run_operation(0, Operation::SendDeleteCommand { name, location, command });
+    assert_eq!(result, Ok(OperationReply::Outcome(CommandOutcome::Done)));
+    (*status.config).clone()
+}
+
+/// Leaves every earlier tombstone of hosts 0 to 2 forgotten, if it is settled.
+fn run_churn(cluster: &mut Cluster) {
+    for _ in 0..10 * MAX_SETTLED_COUNT {
+        let location = create_volume(cluster, &[0, 1, 2]);
+        delete_volume(cluster, &location);
+    }
+    cluster.run_for(from_secs(20));
+}
+
+fn count_replicas(cluster: &mut Cluster) -> usize {
+    let hosts = cluster.list_running_hosts().into_iter();
+    hosts.map(|index| cluster.get_host_status(index).replicas.len()).sum()
+}
+
+fn assert_found(cluster: &mut Cluster, index: usize, location: &VolumeLocation) {
+    let reply = cluster.run_call(index, Call::FindVolume(get_name(location).as_str().into()));
+    assert!(matches!(&reply, Ok(Reply::Location(it)) if it.volume == location.volume), "{reply:?}");
+}
+
+#[test]
+fn generated_volume_is_found_after_a_restart_and_listed_after_the_outage() {
+    let mut cluster = start_cluster(6);
+    set_store_fault(&mut cluster, StoreFault::Down);
+    cluster.kill_hosts(0..6);
+    cluster.start_hosts(0..5);
+    let location = create_volume(&mut cluster, &[1, 2, 3]);
+    cluster.start_host(5);
+    assert_found(&mut cluster, 5, &location);
+    set_store_fault(&mut cluster, StoreFault::None);
+    assert_eq!(Vec::from_iter(cluster.list_volumes().into_keys()), [get_name(&location)]);
+    cluster.assert_converged();
+}
+
+#[test]
+fn create_avoids_a_host_that_died_after_the_survey() {
+    let mut cluster = start_cluster(4);
+    set_store_fault(&mut cluster, StoreFault::Down);
+    create_volume(&mut cluster, &[0, 1, 2]);
+    cluster.kill_host(3);
+    assert!(!create_volume(&mut cluster, &[]).nodes.contains(&get_node_id(3)));
+    cluster.run_for(from_secs(5));
+    assert_eq!(count_replicas(&mut cluster), 6);
+}
+
+#[test]
+fn generated_name_is_not_refused_because_the_store_lacks_it() {
+    let mut cluster = start_cluster(7);
+    let location = create_volume(&mut cluster, &[1, 2, 3]);
+    cluster.kill_hosts(0..4);
+    let lookup = cluster.start_call(6, Call::FindVolume(get_name(&location).as_str().into()));
+    cluster.run_for(from_secs(10));
+    assert!(cluster.list_volumes().is_empty());
+    cluster.start_hosts(1..4);
+    assert!(matches!(cluster.wait_for_call(lookup), Ok(Reply::Location(_))));
+}
+
+#[test]
+fn create_that_is_killed_at_any_time_leaves_a_whole_volume_or_nothing() {
+    let mut replica_counts = std::collections::BTreeSet::new();
+    for elapsed_millis in 0..14 {
+        let mut cluster = start_cluster(4);
+        cluster.store_fault = StoreFault::Down;
+        start_create(&mut cluster, &[1, 2, 3]);
+        cluster.run_for(Duration::from_millis(elapsed_millis));
+        cluster.kill_host(0);
+        cluster.run_for(EXPIRY_TIME);
+        replica_counts.insert(count_replicas(&mut cluster));
+        set_store_fault(&mut cluster, StoreFault::None);
+        cluster.assert_converged();
+    }
+    assert_eq!(replica_counts, [0, 3].into());
+}
+
+#[test]
+fn one_active_replica_completes_an_interrupted_create() {
+    let mut cluster = start_cluster(4);
+    cluster.store_fault = StoreFault::Down;
+    for active_index in 0..3 {
+        let volume = VolumeId(active_index as u64 + 1);
+        let members = Vec::from_iter((0..3).map(|index| {
+            let call = HostCall::CreateReplica { volume, required_bytes: SIZE_BYTES };
+            match cluster.run_call(3, Call::Host(get_node_id(index), call)) {
+                Ok(Reply::Replica(member)) => member,
+                other => panic!("unexpected reply {other:?}"),
+            }
+        }));
+        let name = NameKind::Generated.format_name("job", volume);
+        let config = VolumeConfig::new(volume, name, SIZE_BYTES, members);
+        let location = VolumeLocation::from(&config);
+        let call = HostCall::ActivateVolume(config.into());
+        cluster.run_call(3, Call::Host(get_node_id(active_index), call)).unwrap();
+        cluster.run_for(EXPIRY_TIME);
+        assert_eq!(count_replicas(&mut cluster), 3, "active_index={active_index}");
+        delete_volume(&mut cluster, &location);
+    }
+}
+
+#[test]
+fn delayed_create_does_not_revive_a_forgotten_volume() {
+    let mut cluster = start_cluster(3);
+    set_store_fault(&mut cluster, StoreFault::Down);
+    let location = create_volume(&mut cluster, &[]);
+    let deleted = delete_volume(&mut cluster, &location);
+    run_churn(&mut cluster);
+    let config = VolumeConfig::new(deleted.volume, deleted.name, SIZE_BYTES, deleted.voters);
+    let create = HostCall::CreateReplica { volume: config.volume, required_bytes: SIZE_BYTES };
+    for node in location.nodes {
+        cluster.run_call(0, Call::Host(node, create.clone())).unwrap();
+        let activate = HostCall::ActivateVolume(config.clone().into());
+        assert_eq!(cluster.run_call(0, Call::Host(node, activate)), Err(CallError::NotFound));
+    }
+    assert_eq!(count_replicas(&mut cluster), 0);
+}
+
+#[test]
+fn churn_keeps_only_the_tombstones_of_listed_volumes_until_the_store_returns() {
+    let mut cluster = start_cluster(3);
+    let chosen = cluster.create_volume(0, "disk", &[]).unwrap();
+    let generated = create_volume(&mut cluster, &[]);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.list_volumes().len(), 2);
+    // The first delete runs before the node has noticed the outage.
+    cluster.store_fault = StoreFault::Down;
+    delete_volume(&mut cluster, &chosen);
+    delete_volume(&mut cluster, &generated);
+    run_churn(&mut cluster);
+    for index in 0..3 {
+        let counts = cluster.get_host_status(index).tombstone_counts;
+        assert_eq!((counts.unsettled, counts.settled), (2, MAX_SETTLED_COUNT as u64));
+    }
+    set_store_fault(&mut cluster, StoreFault::None);
+    assert!(cluster.list_volumes().is_empty());
+    assert_ne!(cluster.create_volume(1, "disk", &[]).unwrap().volume, chosen.volume);
+}
+
+#[test]
+fn record_that_the_hosts_have_not_cached_is_removed_after_the_outage() {
+    let mut cluster = start_cluster(3);
+    let location = create_volume(&mut cluster, &[]);
+    cluster.wait_until("the volume is listed", |cluster| !cluster.list_volumes().is_empty());
+    cluster.store_fault = StoreFault::Down;
+    delete_volume(&mut cluster, &location);
+    run_churn(&mut cluster);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.get_host_status(0).tombstone_counts.unsettled, 0);
+    set_store_fault(&mut cluster, StoreFault::None);
+    assert!(cluster.list_volumes().is_empty());
+    cluster.assert_converged();
+}
+
+#[test]
+fn create_returns_without_waiting_for_a_tick() {
+    let mut cluster = start_cluster(4);
+    for pinned in [[0, 1, 2], [1, 0, 2], [1, 2, 3]].iter().cycle().take(30) {
+        let start = cluster.now;
+        create_volume(&mut cluster, pinned);
+        let elapsed = cluster.now - start;
+        // Each message takes 1 ms of virtual time, and a tick comes every 50 ms.
+        assert!(elapsed < Duration::from_millis(25), "{pinned:?}: {elapsed:?}");
+    }
+}

@@ -212,7 +212,8 @@ fn create_returns_without_waiting_for_a_tick() {
         let start = cluster.now;
         create_volume(&mut cluster, pinned);
         let elapsed = cluster.now - start;
-        // Each message takes 1 ms of virtual time, and a tick comes every 50 ms.
-        assert!(elapsed < Duration::from_millis(25), "{pinned:?}: {elapsed:?}");
+        // In virtual time: 1 ms for each message, and 20 ms to repeat a pre-vote that overtakes an
+        // activation. A tick comes every 50 ms.
+        assert!(elapsed < Duration::from_millis(40), "{pinned:?}: {elapsed:?}");
     }
 }

@@ -7,9 +7,9 @@ A model-run review, independent of these changes. "Right" and "wrong" judge the 
 | Change | Verdict | Reason, and what holds now |
 |---|---|---|
 | The swarm excused a recovered volume with one voter | Wrong, but the replacement checked nothing | One copy must not acknowledge. A second host now runs, and the write must succeed in 10 s, plus 3 s for each stopped host that the controller may ask first. The flat 10 s of the first attempt failed the seeds 26002117 and 26004895 for that reason |
-| The swarm reused a dead TCP writer's ID | Right | It hid [a bug](bug-client-records-never-expire.md). Restored with its fix |
-| `write_held_by_a_proxy_…` and two scenarios no longer let a pinned guest write beside its own open connection | Conflicts with one writer | The server [cannot tell](bug-second-connection-from-one-address-refused.md) that from a second guest. The old demand is an expected failure in `ordinary_clients`. No scenario checked a pinned guest's late write any more: `a_write_on_a_guests_silent_connection_…` does |
-| The fifth probe no longer closes a connection | Wrong | It required [a bug](bug-probes-harm-live-connections.md). The replacement ignored the reply's error field, and now checks it |
+| The swarm reused a dead TCP writer's ID | Right | It hid [a bug](bugs/client-records-never-expire.md). Restored with its fix |
+| `write_held_by_a_proxy_…` and two scenarios no longer let a pinned guest write beside its own open connection | Conflicts with one writer | The server [cannot tell](bugs/second-connection-from-one-address-refused.md) that from a second guest. The old demand is an expected failure in `ordinary_clients`. No scenario checked a pinned guest's late write any more: `a_write_on_a_guests_silent_connection_…` does |
+| The fifth probe no longer closes a connection | Wrong | It required [a bug](bugs/probes-harm-live-connections.md). The replacement ignored the reply's error field, and now checks it |
 | A full mapped disk may refuse overwrites | Right | The expected failure `full_disks.mapped_overwrite_beside_many_replicas` shows it. `full_disks.overwrites.mapped` requires the ordinary case |
 | The torn old checkpoint lost its case with the higher number | Right | That is what a stop leaves. Restored, and it passes |
 | Tails may be sent 6 times, not 2.5, if the other member takes over | Wrong | That controller first receives the tails, and then hands over: 4.7 times. The first case keeps 2.5. The loop itself was not checked, so epochs are now bounded too |
@@ -19,33 +19,33 @@ A model-run review, independent of these changes. "Right" and "wrong" judge the 
 | `full_resyncs.rebuild_from_shared_sources`: 56 MiB, not 48 | Wrong | At 48 the set-up's create is refused for lack of space. Those hosts still fill |
 | The filler file's truncation is synced | Wrong | A fault of the fixture. Seeds, limits and assertions are the same |
 | A migration's rival is QEMU, not a raw client | Wrong | Its older connection is closed, as for any client with an ID. It must still get EPERM after it reconnects |
-| Two migration targets have `-incoming` | Wrong | Real ones do. The [other trace](bug-migration-lifts-fence-after-crash.md) is an expected failure |
-| A missing or unwritable marker causes doubt. Rollback tests rewind it, and fixtures are declared exact | Wrong | It required [a bug](bug-marker-error-admits-restored-backup.md). A rewound marker shows no more than none did, and the `upgrade` cases start old data with no declaration |
+| Two migration targets have `-incoming` | Wrong | Real ones do. The [other trace](bugs/migration-lifts-fence-after-crash.md) is an expected failure |
+| A missing or unwritable marker causes doubt. Rollback tests rewind it, and fixtures are declared exact | Wrong | It required [a bug](bugs/marker-error-admits-restored-backup.md). A rewound marker shows no more than none did, and the `upgrade` cases start old data with no declaration |
 | A full majority fails a write to a new block, not an overwrite. The WAL is resized at once. A bad last batch of format 1 gives a corrupt block. A lost map page needs both copies damaged | Wrong | Each required a bug that is fixed, and asserts the new behaviour as exactly |
 | The simulated operator removes two unusable checkpoints | Wrong | A start must not overwrite what it cannot read. It happens only after that start has failed |
 | Two expected failures of the storage now require an unconfirmed block, not a corrupt one | Wrong | One disk cannot decide. `scrubs.zeroed_legacy_block` and `torn_upgrade` check what a client reads |
-| `qvol_volume_without_voters` is scraped from a host of the volume | Wrong | [Other hosts report it now](bug-voterless-alert-depends-on-four-hosts.md), and a case on real processes covers that |
-| The audit's `restart_with_fences` names the client, not its node | Wrong | A handover to a node [must not guess](bug-handover-to-node-chooses-wrong-client.md). The checks are the same |
-| A TCP guest restarts once, not twice, beside a reader with its ID | Right, but it conflicts with a fence | [The fence wins](bug-migrations-beside-node-faults.md), and the second restart gets EPERM. `a_tcp_guest_restarts_twice_…` keeps the old demand as an expected failure |
+| `qvol_volume_without_voters` is scraped from a host of the volume | Wrong | [Other hosts report it now](bugs/voterless-alert-depends-on-four-hosts.md), and a case on real processes covers that |
+| The audit's `restart_with_fences` names the client, not its node | Wrong | A handover to a node [must not guess](bugs/handover-to-node-chooses-wrong-client.md). The checks are the same |
+| A TCP guest restarts once, not twice, beside a reader with its ID | Right, but it conflicts with a fence | [The fence wins](bugs/migrations-beside-node-faults.md), and the second restart gets EPERM. `a_tcp_guest_restarts_twice_…` keeps the old demand as an expected failure |
 | The set-up of `copies` waits for the kind `replica_diverged`, not for its text | As strict | It is shared now. The old case still waits for a healthy volume, and asserts the same |
 | Storage tests wait 120 s for a dropped disk's lock, not 8 | Wrong | A last sync can take longer on a busy disk. The new `idle_worker_of_a_dropped_disk_releases_the_lock` keeps the 8 s, and fails if the workers are not told to stop |
 | The stock TLS client answers an echo request with an echo | Wrong | It answered every frame with a pong. An unknown frame now fails the test |
-| Two cases in `full_disks` no longer require the full host to heal | Right | It [stayed full](bug-discards-of-missed-writes-fill-disk.md) in 2 of 5 runs. `discards_on_full_member.aligned_then_healing` keeps the check, and passes with the fix |
+| Two cases in `full_disks` no longer require the full host to heal | Right | It [stayed full](bugs/discards-of-missed-writes-fill-disk.md) in 2 of 5 runs. `discards_on_full_member.aligned_then_healing` keeps the check, and passes with the fix |
 | Colliding data, more failing reads, missing files as errors, new signatures | As strict or stricter | |
 
 ## Earlier changes
 
 | # | Change | Verdict | Reason, and what holds now |
 |---|---|---|---|
-| B1 | 0406652: a holder with a WAL gap needs a witness | Right | Restored, and [fixed](bug-holder-with-wal-gap-is-deleted.md) |
+| B1 | 0406652: a holder with a WAL gap needs a witness | Right | Restored, and [fixed](bugs/holder-with-wal-gap-is-deleted.md) |
 | B2 | a48dfb3: no scenario with full links, and a longer resync | Right | Both restored. They pass, the first with 3.1 ms against 4.3 |
-| B3 | Isolation on a faster device, with slower commits and shorter loads | Right | Loads last 1.5 s again. Commits of 0.2 ms passed with their one seed until other fixes moved its timing, so that test now has 32 seeds and the same limit. It and 300 MiB/s are [expected failures](bug-slow-device-misses-isolation-target.md) |
+| B3 | Isolation on a faster device, with slower commits and shorter loads | Right | Loads last 1.5 s again. Commits of 0.2 ms passed with their one seed until other fixes moved its timing, so that test now has 32 seeds and the same limit. It and 300 MiB/s are [expected failures](bugs/slow-device-misses-isolation-target.md) |
 | B4 | 3dca56f: `declare-exact` before a deletion is checked | Wrong | With two voters in doubt and no host that knows the commit, nothing may delete data. Every replica must still go |
 | B5 | 6cd942d: rot in both checkpoints, and a move after a clean stop | Wrong | Both copies hold a tail's only blocks, and an earlier start's marker says nothing of this stop. A corrupt read still needs a second host's loss |
 | B6 | 88ed4b5: a migration's 2.5 s leave out the handshake | Right, with one exception | The handshake counts again. Only a plain name that several volumes have had gets 5 s for it, where it had 10: seed 25002460 searched for 3 s |
 | | 20 s for a scrub; `OutOfRange` beside a namesake; gaps are zeroed | Wrong | The first only waits for damage to show. The second needs a request past the opened volume's end. The gaps are terabytes that no client wrote |
 | B7 | 05f2b96: a name may stay refused beside an abandoned successor | Wrong, but the replacement checked nothing | The successor may have newer writes. The operator now deletes it, and the name must then open |
-| B8 | 35ecd19: a fault of its source's disk can undo a recovery | Wrong | One copy cannot survive its disk. Writes and the command [now wait](bug-recovered-volume-acknowledges-one-copy.md) for more. 4 of 6,000 seeds used this |
+| B8 | 35ecd19: a fault of its source's disk can undo a recovery | Wrong | One copy cannot survive its disk. Writes and the command [now wait](bugs/recovered-volume-acknowledges-one-copy.md) for more. 4 of 6,000 seeds used this |
 | B9 | 6c32e7c: *superseded*, not *failed* | Wrong | A restored source cannot tell a refusal from an undone success. The command must have no effect |
 | B10 | 5242380: the ledger's view of commits and declarations | Wrong | A commit outlives a disk's loss, which is stricter. A declaration that is not durable can be lost |
 | B11 | The audit hangs a disk without waiting for its controller | Wrong | That return backs off for up to 64 s by design. The audit does not always draw the case, so it rests on `hung_shards.rs` and `faults/host_disk.rs` |
@@ -80,16 +80,16 @@ Still too loose: any rival excuses EPERM in the simulator, and any planned full 
 
 | # | Failure | Cause |
 |---|---|---|
-| D1 | The audit beside a background load | Seed 27 is the [slow scrub](bug-requested-scrub-crawls.md). Seed 26 is untraced. Neither was rerun |
-| D2 | The audit's slow disk | Not intermittent: [large writes wait](bug-large-writes-wait-for-slow-disk.md) |
+| D1 | The audit beside a background load | Seed 27 is the [slow scrub](bugs/requested-scrub-crawls.md). Seed 26 is untraced. Neither was rerun |
+| D2 | The audit's slow disk | Not intermittent: [large writes wait](bugs/large-writes-wait-for-slow-disk.md) |
 | D3 | The fleet's `outage` starts a replacement | The scenario races with its own `replace_delay` of 8 s: the second loss comes 4 s after the first, and takes 4 s to notice. A replacement of the first rack is then correct. That is by reading: none of 8 seeds on 120 hosts started one |
 | | Its final check finds no complete replica | Seed 2 on 120 hosts. A new controller counts none until it has a report. The check now waits up to 0.5 s for one, and that seed passes |
 | D4 | `large_writes_that_wait_for_a_slow_disk_cause_no_takeover` | Gone: the seeds 0 to 25 pass, with at most 9.1 s |
-| D5 | Fresh seeds | 5 of about 12,000 stall [after a recovery](bug-recovery-copies-corrupt-range.md); three were traced, and all are mapped. In 26002757 a handover had named the node of a reader, which then rightly kept the role, so the swarm now stops such a reader as it stops the writers. After that, 14,000 seeds on the model and 2,000 on the sparse engine passed |
+| D5 | Fresh seeds | 5 of about 12,000 stall [after a recovery](bugs/recovery-copies-corrupt-range.md); three were traced, and all are mapped. In 26002757 a handover had named the node of a reader, which then rightly kept the role, so the swarm now stops such a reader as it stops the writers. After that, 14,000 seeds on the model and 2,000 on the sparse engine passed |
 | D6 | `Locked` after a disk was dropped | It showed again, in `second_node_on_a_directory_is_refused`, with no request in flight. The lock ended only with the last duplicate of its descriptor, which probably a child of another test held before its exec. A dropped directory now unlocks explicitly, and a unit test holds such a duplicate. The other three are B18 |
 | D7 | The stalls bench near 100 ms | Not traced |
 | | `full_disks.mapped_trim_without_data` finds over 32 MiB free | The bound was wrong. In 3 runs of 76, and once on 63c5d30, a follower's data file grew to 1460 or 1472 MiB instead of 1432, so up to 44 MiB were free in it. They were not punched in 150 s, probably because they lie in partly used regions; that was not traced. The bound now follows the file's size, and is 10 MiB for 1432. The last 50 writes of the set-up are throttled: on 63c5d30 the bug then showed in 6 runs of 6, and without that in 0 of 4 |
-| D8 | `storm.py` and `herd.py` | The first is the [shortage of CPU](bug-fleet-collapses-when-short-of-cpu.md). The second is not traced |
+| D8 | `storm.py` and `herd.py` | The first is the [shortage of CPU](bugs/fleet-collapses-when-short-of-cpu.md). The second is not traced |
 | D9 | `recreate_volume` hangs | Its NBD calls have no timeout, so a blocked volume hangs the audit where it should fail it. Not changed |
 | | `space.wal_pinned_by_failing_replica` found no damaged replica | Its writes ended within 0.5 s of the first failed write-back, and the damage follows after 1.5 s. They now start after that failure on both hosts |
 
@@ -100,7 +100,7 @@ An independent model-run review judged both.
 | Scenario | Verdict |
 |---|---|
 | `a_target_that_was_reset_before_the_fence_never_gets_the_role` | Stricter. Its earlier form required the fence escape |
-| `an_aborted_migration_leaves_no_fence_at_the_next_migration_or_at_a_later_fault` | Eased: it dropped a reset that the next migration follows at once, which [now leaves a fence](bug-role-skips-reset-destination.md). That check is the expected failure `reset_retries.migration_follows_exit_of_destination.reset` |
+| `an_aborted_migration_leaves_no_fence_at_the_next_migration_or_at_a_later_fault` | Eased: it dropped a reset that the next migration follows at once, which [now leaves a fence](bugs/role-skips-reset-destination.md). That check is the expected failure `reset_retries.migration_follows_exit_of_destination.reset` |
 
 ## A metrics request that raced with a listener's retry
 

@@ -4,8 +4,8 @@
 
 In 0.2.0, markers and witnesses kept a position of the *disk*, and every start or learner advanced it. So a start on a copy, or an old machine that booted,
 disqualified the original. Aliases suppressed that, and so hid reverts. Former positions, a substitute position for a lost marker and `has_served` each patched the
-previous patch ([1](bug-start-on-copy-disqualifies-original.md), [2](bug-machine-revert-after-restore.md), [3](bug-machine-revert-after-lost-marker.md),
-[4](bug-unserved-boot-disqualifies-original.md), [5](bug-admitted-old-machine-disqualifies-successor.md)). Six regression cases still failed, and one of them lost a write.
+previous patch ([1](bugs/start-on-copy-disqualifies-original.md), [2](bugs/machine-revert-after-restore.md), [3](bugs/machine-revert-after-lost-marker.md),
+[4](bugs/unserved-boot-disqualifies-original.md), [5](bugs/admitted-old-machine-disqualifies-successor.md)). Six regression cases still failed, and one of them lost a write.
 
 ## The rule
 

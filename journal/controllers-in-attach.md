@@ -57,4 +57,4 @@ The paused process knows its pauses from its own clock, so it now declines the c
 ## Leases under overload
 
 A volume with a client on another node now gets a lease in every round. One that only the overloaded host's own clients use keeps its idle leases: those clients fail with the host,
-so none waits for that failover, and the fleet of 600 nodes needs the saving (`bug-fleet-collapses-when-short-of-cpu.md`).
+so none waits for that failover, and the fleet of 600 nodes needs the saving (`bugs/fleet-collapses-when-short-of-cpu.md`).

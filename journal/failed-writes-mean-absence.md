@@ -1,7 +1,7 @@
 # A failed write means absence, never doubt
 
 **Problem.** Replicas went into doubt after 10 s of failed write-backs, or 10 minutes of failed WAL writes. Four bugs came from those timers
-([one](bug-wal-outage-damages-idle-replicas.md), [two](bug-wal-outage-damages-written-replicas.md), [three](bug-interrupted-move-needs-recover.md), [four](bug-unlinked-file-stalls-other-volumes.md)).
+([one](bugs/wal-outage-damages-idle-replicas.md), [two](bugs/wal-outage-damages-written-replicas.md), [three](bugs/interrupted-move-needs-recover.md), [four](bugs/unlinked-file-stalls-other-volumes.md)).
 Each time, an outage of two disks needed `recover`, although nothing was lost.
 
 **Why nothing is lost.** All I/O is direct, and the WAL keeps a change until a checkpoint has succeeded. A failed write-back is repeated from its start, so it never trusts a sync that follows a failed one.

@@ -76,7 +76,7 @@ the version that its last decided command expected. Two scenarios that lose that
 as a holder of lost writes does, and blocks carry an index but no epoch. Keeping every such replica at its removal was tried. Seed 14012412, one of 18,000, kept one
 after a partial restore with no rollback of a voter, and on a real disk that would be each volume that had a takeover in the lost range. So such a replica is kept only on
 the evidence above. Only its blocks' contents, or the epochs of the entries that the storage replayed after the gap, could tell more.
-The latter [is now done](bug-holder-with-wal-gap-is-deleted.md).
+The latter [is now done](bugs/holder-with-wal-gap-is-deleted.md).
 
 **Bounds.** A holder without evidence of a rollback is still deleted if two more voters were replaced while absent, and its epoch was pruned meanwhile.
 

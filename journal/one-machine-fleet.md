@@ -139,7 +139,7 @@ first verification; the second pair ran under `perf`, and in its second run the 
 | Healthy after | 36.2, 28.8, 30.8 s | 27.6, 45.6, 26.2 s |
 | CPU of the median node | 1.71, 1.33, 1.45 s | 1.26, 2.13, 1.24 s |
 
-So both fail, and 0.2.0's [passes](bug-fleet-collapses-when-short-of-cpu.md#three-whole-runs) came from its slow start. A limit of 10 s leaves a node 0.53 s of CPU.
+So both fail, and 0.2.0's [passes](bugs/fleet-collapses-when-short-of-cpu.md#three-whole-runs) came from its slow start. A limit of 10 s leaves a node 0.53 s of CPU.
 
 - The gateway's thread has 77% of the samples in the first 15 s. Eight CBOR and UTF-8 functions have 11%, and the allocator 9%. The broadcasts of searches
   are among the few named callers; an id is encoded as an array of integers, one call for each byte.

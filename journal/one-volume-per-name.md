@@ -4,8 +4,8 @@
 
 In 0.2.0, `recover` and `delete --without-majority` gave a name away while the old volume's hosts could return. Those hosts must serve
 with nothing else up, so they served old data under the name. Each fix spread the news of the new owner further: rivals, successors,
-orphaned rivals, a search after each outage, a count of recoveries in the log index. After about twenty such fixes (`bug-name-*`,
-`bug-store-*`, `bug-deleted-successor-*`), four known issues were left, two of them wrong answers. One needs no bug at all: every
+orphaned rivals, a search after each outage, a count of recoveries in the log index. After about twenty such fixes (`bugs/name-*`,
+`bugs/store-*`, `bugs/deleted-successor-*`), four known issues were left, two of them wrong answers. One needs no bug at all: every
 host that knows the new owner is down.
 
 ## Options

@@ -29,14 +29,14 @@ only logs repairs and a cursor. A staged payload can now be logged in parts, so 
 ## Unconfirmed blocks
 
 Version 0.2.0 compared them inside the resync, with timeouts. Each timeout was a way to lose a block, and each wait a way to break a rate limit:
-five `bug-*` entries record that. The first plan was to let such a block hold up its replica's import until all voters have answered.
+five `bugs/*` entries record that. The first plan was to let such a block hold up its replica's import until all voters have answered.
 
 The block waits, but the import does not. Mapped directories of format 3 hold CRC32Cs as well, so the map has to store unconfirmed blocks anyway. Stopping the cursor would
 add nothing to that, and would let one dead host keep a disk that is short of space from importing. What does matter:
 
 - A copy is no second opinion. It is now marked, so a resync may copy freely, and `chunk_comparison.rs` is gone.
 - No copy is deleted meanwhile. Retention did that for corrupt blocks already.
-- A read error differs from a mismatch. Without that, the same rule had to be reverted (`bug-corrupt-zero-block-never-repaired.md`).
+- A read error differs from a mismatch. Without that, the same rule had to be reverted (`bugs/corrupt-zero-block-never-repaired.md`).
 - A read of a sole copy waits. Two independent copies are served, or ordinary zeroes would block a volume that has a majority.
 
 A peer that lacks the version may still have it in its tail. So a replica confirms by itself only if all voters agree, and leaves the rest to the controller, which reads tails.

@@ -5,7 +5,7 @@ No check can find it in time: during the copy, nothing about the file changes.
 
 | Option | Result |
 |---|---|
-| Watch for the unlink | Tried [twice](bug-checkpoint-drops-writes-to-unlinked-files.md). It ends the loss after the unlink, and not the one before it |
+| Watch for the unlink | Tried [twice](bugs/checkpoint-drops-writes-to-unlinked-files.md). It ends the loss after the unlink, and not the one before it |
 | The immutable attribute on the files | They cannot be written |
 | On the data directory | `format`, the catalog's fallback and the [import](../docs/import.md) need to create and remove files there |
 | On a subdirectory, with every file created beforehand | Chosen. `mv` copies, fails to unlink, and the node keeps the only current files |

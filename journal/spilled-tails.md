@@ -1,6 +1,6 @@
 # A checkpoint spills long tails to the data files
 
-**Problem.** A checkpoint embedded the data of all uncommitted entries, up to 4 MiB for each replica, twice. So it [could outgrow its file](bug-mapped-checkpoint-outgrew-its-reserve.md), and a full disk with
+**Problem.** A checkpoint embedded the data of all uncommitted entries, up to 4 MiB for each replica, twice. So it [could outgrow its file](bugs/mapped-checkpoint-outgrew-its-reserve.md), and a full disk with
 the default WAL refused overwrites beyond about 48 replicas.
 
 | Option | Result |

@@ -4,7 +4,7 @@
 
 Version 0.2.0 kept every tombstone: on each disk, in the gateway, in each host status and in the store. A shard's first update held them all, and counted
 512 bytes for each. At 131,072 it exceeded the 64 MiB mailbox, was dropped, and was built again for ever, so the disk never opened. The earlier
-[entry](bug-tombstones-grow-without-bound.md) had left this open, because dropping the oldest trades a leak for a wrong answer. So the question was when a tombstone has no work left.
+[entry](bugs/tombstones-grow-without-bound.md) had left this open, because dropping the oldest trades a leak for a wrong answer. So the question was when a tombstone has no work left.
 
 ## The model
 

@@ -9,7 +9,7 @@ Request memory, the frontend's window of reads and the limiter all divided a vol
 
 | Option | Result |
 |---|---|
-| A share for each ID | [Tried and undone](bug-waiting-writer-stalls-guest.md): clients choose their IDs, so many of them multiplied a volume's memory |
+| A share for each ID | [Tried and undone](bugs/waiting-writer-stalls-guest.md): clients choose their IDs, so many of them multiplied a volume's memory |
 | One FIFO for all readers | Not built. It would delete the limiter's reader counts, but a tool would wait for the whole backlog of a backup |
 | Two classes: the guest and the writers, and all others | **Kept.** The node now knows which is which: a guest's name, or a write that has succeeded |
 

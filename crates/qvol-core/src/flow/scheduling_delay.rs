@@ -1,4 +1,4 @@
-//! How long a thread waits for a CPU. See `journal/bug-fleet-collapses-when-short-of-cpu.md`.
+//! How long a thread waits for a CPU. See `journal/bugs/fleet-collapses-when-short-of-cpu.md`.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Decides when a gateway reduces its periodic work. See `journal/bug-fleet-collapses-when-short-of-cpu.md`.
+//! Decides when a gateway reduces its periodic work. See `journal/bugs/fleet-collapses-when-short-of-cpu.md`.
 //!
 //! Leases, heartbeats and their answers cost a packet for each peer. With many peers they alone can use
 //! all the CPU that a host gets, and then no request completes.

@@ -495,7 +495,7 @@ fn a_large_volume_recovered_from_a_corrupt_map_page_is_writable_within_10_s() {
     }
 }
 
-/// An expected failure. See `journal/bug-undecided-delete-keeps-replicas.md`.
+/// An expected failure. See `journal/bugs/undecided-delete-keeps-replicas.md`.
 #[test]
 #[should_panic(expected = "the deleted volume keeps its replicas")]
 fn a_delete_that_all_voters_have_stored_ends_although_two_are_then_in_doubt() {

@@ -209,7 +209,7 @@ fn p99_stays_near_its_target_on_a_disk_with_short_commits() {
     }
 }
 
-/// Rare timings miss the target. See `journal/bug-slow-device-misses-isolation-target.md`.
+/// Rare timings miss the target. See `journal/bugs/slow-device-misses-isolation-target.md`.
 #[test]
 fn light_guests_are_isolated_from_large_writes_on_a_disk_with_short_commits() {
     for seed in 0..32 {
@@ -217,7 +217,7 @@ fn light_guests_are_isolated_from_large_writes_on_a_disk_with_short_commits() {
     }
 }
 
-/// An expected failure. See `journal/bug-slow-device-misses-isolation-target.md`.
+/// An expected failure. See `journal/bugs/slow-device-misses-isolation-target.md`.
 #[test]
 #[should_panic(expected = "the p99 misses its target")]
 fn light_guests_are_isolated_from_large_writes_on_a_disk_of_300_mib_per_second() {
@@ -334,7 +334,7 @@ fn a_slow_majority_serves_45_volumes_at_depth_16_within_10_s_across_a_restart() 
     assert!(measure_slow_majority(16, true) < 10 * SECOND);
 }
 
-/// An expected failure, but only between 10 and 30 s. See `journal/bug-large-writes-wait-for-slow-disk.md`.
+/// An expected failure, but only between 10 and 30 s. See `journal/bugs/large-writes-wait-for-slow-disk.md`.
 #[test]
 #[should_panic(expected = "a write waits over 10 s")]
 fn a_slow_majority_serves_45_volumes_at_depth_128_within_10_s() {

@@ -108,7 +108,7 @@ fn a_deletion_waits_for_a_host_that_has_joined_again() {
     assert_eq!(delete_without_rejoined_host(false), 0);
 }
 
-/// An expected failure. See `journal/bug-unknown-rejoin-keeps-replicas.md`.
+/// An expected failure. See `journal/bugs/unknown-rejoin-keeps-replicas.md`.
 #[test]
 #[should_panic(expected = "the rejoined host keeps its replica")]
 fn a_deletion_waits_for_a_rejoined_host_whose_record_the_other_members_lack() {

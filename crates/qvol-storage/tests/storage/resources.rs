@@ -340,7 +340,7 @@ fn stuck_wal_ends_the_credit_before_any_write_back() {
     assert!(harness.has_credit());
 }
 
-/// An expected failure. See `journal/bug-large-record-deadlocked-small-wal.md`.
+/// An expected failure. See `journal/bugs/large-record-deadlocked-small-wal.md`.
 #[test]
 #[should_panic(expected = "the WAL is blocked")]
 fn record_of_over_half_the_wal_does_not_block_it() {

@@ -44,7 +44,7 @@ pub(super) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 
 /// When a key reaches its limit, rustls asks the peer for a key update. A GnuTLS client whose socket
 /// is full then sends a record twice, which shifts the data of a write. ChaCha20 has no such limit, and
-/// a client that offers only AES-GCM gets it without one. See `journal/bug-tls-key-update.md`.
+/// a client that offers only AES-GCM gets it without one. See `journal/bugs/tls-key-update.md`.
 static NBD_PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let remove_limit = |suite: &Tls13CipherSuite| {
         let common = CipherSuiteCommon { confidentiality_limit: u64::MAX, ..suite.common };

@@ -2,7 +2,7 @@
 //!
 //! A thread in uninterruptible disk I/O outlives SIGKILL and keeps the descriptor table. Guests would
 //! wait on their open connections, and no successor could bind the ports. The child shares that table,
-//! and touches no disk. See `journal/bug-killed-node-keeps-sockets.md`.
+//! and touches no disk. See `journal/bugs/killed-node-keeps-sockets.md`.
 
 use std::{
     fs::File,

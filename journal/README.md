@@ -66,6 +66,7 @@ the [manual](../README.md#documentation) describes the present.
 - [One policy record for drains, removals and revocations](cluster-policy.md)
 - [The cluster view: ask the hosts, not the store](cluster-view.md)
 - [Finding a volume whose hints are all wrong](finding-volumes.md)
+- [A generated name needs no store](creates-without-the-store.md)
 - [Deciding that a name does not exist](name-lookups.md)
 - [A name is given on evidence, and its loss is stored with the volume](name-owners.md)
 - [A name means one volume](one-volume-per-name.md)

@@ -237,10 +237,10 @@ class Cluster:
         return [problem["kind"] for problem in self.query_json("status")["problems"]]
 
     def create_volume(
-        self, name="disk", nodes=("node1", "node2", "node3"), size="1GiB"
+        self, name="disk", nodes=("node1", "node2", "node3"), size="1GiB", options=""
     ):
         """Returns the volume's id."""
-        command = f"volume create {name} --size {size} --nodes {','.join(nodes)} --json"
+        command = f"volume create {name} --size {size} --nodes {','.join(nodes)} --json {options}"
         return json.loads(run_command(*self.build_command(command)).stdout)["id"]
 
     def select_volume(self, name):

@@ -22,7 +22,7 @@ def start_cluster(small_hosts):
         disk={"size": 64 * MIB},
         disk_nodes=small_hosts,
     )
-    cluster.create_volume(size="1024GiB")
+    cluster.create_volume(size="1024GiB", options="--allow-oversize")
     cluster.create_volume("other")
     cluster.fill_volume("node1", 2, "other")
     return cluster, cluster.connect_client(timeout=35)

@@ -18,7 +18,7 @@ def unaligned_ends_on_full_member():
         disk={"size": 64 * MIB},
         disk_nodes=["node3"],
     )
-    cluster.create_volume(size="2048GiB")
+    cluster.create_volume(size="2048GiB", options="--allow-oversize")
     cluster.create_volume("other")
     cluster.fill_volume("node1", 2, "other")
     client = cluster.connect_client(timeout=35)

@@ -69,6 +69,7 @@ the [manual](../README.md#documentation) describes the present.
 - [A generated name needs no store](creates-without-the-store.md)
 - [Deciding that a name does not exist](name-lookups.md)
 - [A name is given on evidence, and its loss is stored with the volume](name-owners.md)
+- [A generated name needs no store](creates-without-the-store.md)
 - [A name means one volume](one-volume-per-name.md)
 - [Forgetting deleted volumes](tombstones.md)
 

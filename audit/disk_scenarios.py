@@ -330,6 +330,8 @@ def hang_guest_disk(nemesis: Nemesis, volume: str) -> None:
         shutil.rmtree(directory)
         directory.symlink_to(disk.mount_point / "data")
         nemesis.end_fault([host])
+        # A tool that has reconnected releases the role only after it has written again.
+        nemesis.wait_for_reply(nemesis.writers[volume])
         writer = nemesis.replace_writer(volume, host)
         nemesis.wait_for_health()
         # The controller reads its own disk. After several failovers it moves only in a minute.

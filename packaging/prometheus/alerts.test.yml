@@ -140,16 +140,18 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'qvol_disk_free_bytes{instance="a"}', values: '20x11 10x11' }
-      - { series: 'qvol_disk_capacity_bytes{instance="a"}', values: '100x23' }
+      - { series: 'qvol_slot_free_bytes{instance="a",slot="0"}', values: '90x23' }
+      - { series: 'qvol_slot_capacity_bytes{instance="a",slot="0"}', values: '100x23' }
+      - { series: 'qvol_slot_free_bytes{instance="a",slot="1"}', values: '20x11 10x11' }
+      - { series: 'qvol_slot_capacity_bytes{instance="a",slot="1"}', values: '100x23' }
     alert_rule_test:
       - { alertname: QvolDiskSpaceLow, eval_time: 11m }
       - alertname: QvolDiskSpaceLow
         eval_time: 23m
         exp_alerts:
-          - exp_labels: { instance: a, severity: warning }
+          - exp_labels: { instance: a, slot: "1", severity: warning }
             exp_annotations:
-              summary: The disk of a has less than 15% free.
+              summary: Disk 1 of a has less than 15% free.
 
   - interval: 1m
     input_series:

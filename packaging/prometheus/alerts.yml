@@ -87,11 +87,11 @@ groups:
           summary: The disk of {{ $labels.instance }} hangs or is not open.
 
       - alert: QvolDiskSpaceLow
-        expr: qvol_disk_free_bytes / qvol_disk_capacity_bytes < 0.15
+        expr: qvol_slot_free_bytes / qvol_slot_capacity_bytes < 0.15
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: The disk of {{ $labels.instance }} has less than 15% free.
+          summary: Disk {{ $labels.slot }} of {{ $labels.instance }} has less than 15% free.
 
       - alert: QvolDiskDamage
         expr: increase(qvol_corrupt_blocks_total[1h]) > 0 or qvol_replicas{condition="lost"} > 0

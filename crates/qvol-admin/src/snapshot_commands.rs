@@ -130,10 +130,15 @@ pub(crate) async fn delete_snapshot_or_marker(
     let snapshot = expected.select_snapshot(&volume.name, snapshot)?.clone();
     for _ in 0..MAX_SNAPSHOT_ATTEMPT_COUNT {
         let command = CommandRequest::new(&expected, RequestedAction::DeleteSnapshot(snapshot.id));
-        if change.send_request(target, command).await? == Outcome::Done {
+        let outcome = change.send_request(target, command).await?;
+        if outcome == Outcome::Done {
             return Ok(snapshot);
         }
-        expected = read_confirmed_version(target, &snapshot.to_volume_selector()).await?;
+        let result = read_confirmed_version(target, &snapshot.to_volume_selector()).await;
+        expected = result.map_err(|error| match outcome {
+            Outcome::Superseded => change.describe_supersession(),
+            _ => change.describe_error(error),
+        })?;
         if expected.find_snapshot(snapshot.id).is_none() {
             return Ok(snapshot);
         }

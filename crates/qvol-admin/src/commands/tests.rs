@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::VecDeque};
 
 use super::*;
-use crate::writer_commands::*;
+use crate::{snapshot_commands::*, writer_commands::*};
 
 const VOLUME: VolumeId = VolumeId(7);
 /// In place of a count of handovers: the first request has taken effect.
@@ -16,6 +16,9 @@ struct ScriptedTarget {
     reads: RefCell<VecDeque<(bool, u64)>>,
     replies: RefCell<VecDeque<Outcome>>,
     requests: RefCell<Vec<CommandRequest>>,
+    snapshots: Vec<SnapshotReport>,
+    /// Edits each version that is read after the first request.
+    edit_later_version: Option<fn(&mut VolumeVersion)>,
 }
 
 impl ScriptedTarget {
@@ -42,7 +45,7 @@ impl CommandTarget for ScriptedTarget {
             OWN_HANDOVER => derive_guest_id(&self.requests.borrow()[0]),
             _ => format_guest_id(handover_count),
         };
-        Ok(VolumeVersion {
+        let mut version = VolumeVersion {
             id: VOLUME,
             version: Some(ConfigVersion { generation, ..ConfigVersion::default() }),
             nodes: Vec::new(),
@@ -52,9 +55,13 @@ impl CommandTarget for ScriptedTarget {
             successor: None,
             is_attached: false,
             tail: None,
-            snapshots: Vec::new(),
+            snapshots: self.snapshots.clone(),
             commit_index: 0,
-        })
+        };
+        if let Some(edit_version) = self.edit_later_version.filter(|_| generation > 0) {
+            edit_version(&mut version);
+        }
+        Ok(version)
     }
 
     async fn plan_migration(&self, source: &GuestExport) -> ApiResult<MigrationPlan> {
@@ -145,4 +152,48 @@ async fn migration_returns_the_name_of_the_attempt_that_took_effect() {
     let target = ScriptedTarget::new(&[(true, 0); 3], &[Failed, Superseded, Done]);
     let source = "vm:0000000000000007@guest".parse().unwrap();
     assert_eq!(declare_migration(&target, &source).await.unwrap().guest.to_string(), "guest+3");
+}
+
+fn build_snapshot(id: u64) -> SnapshotReport {
+    SnapshotReport {
+        volume: "vm".into(),
+        volume_id: VOLUME,
+        name: format!("s{id}"),
+        id: SnapshotId(id),
+        unix_time: 0,
+        size_bytes: 4096,
+        written_bytes: None,
+        is_incomplete: false,
+    }
+}
+
+fn build_snapshot_target(replies: &[Outcome], edit: fn(&mut VolumeVersion)) -> ScriptedTarget {
+    ScriptedTarget {
+        snapshots: vec![build_snapshot(1)],
+        edit_later_version: Some(edit),
+        ..ScriptedTarget::new(&[(false, 0); 2], replies)
+    }
+}
+
+#[tokio::test]
+async fn revert_is_not_repeated_after_a_newer_write_or_snapshot() {
+    let try_revert = async |edit| {
+        let target = build_snapshot_target(&[Outcome::Failed, Outcome::Done], edit);
+        let options = RevertRequest { delete_newer: true, force: false };
+        let snapshot = build_snapshot(1).to_selector();
+        let result = revert_to_snapshot(&target, &"vm".into(), &snapshot, options).await;
+        (result.is_ok(), target.list_actions().len())
+    };
+    assert_eq!(try_revert(|_| {}).await, (true, 2));
+    assert_eq!(try_revert(|version| version.commit_index += 1).await, (false, 1));
+    assert_eq!(try_revert(|version| version.snapshots.push(build_snapshot(2))).await, (false, 1));
+}
+
+#[tokio::test]
+async fn snapshot_deletion_reports_its_outcome_if_the_next_read_fails() {
+    for outcome in [Outcome::Failed, Outcome::Superseded] {
+        let target = build_snapshot_target(&[outcome], |version| version.version = None);
+        let result = delete_snapshot(&target, &"vm".into(), &build_snapshot(1).to_selector()).await;
+        assert_eq!(result.unwrap_err().outcome, Some(outcome));
+    }
 }

@@ -122,8 +122,8 @@ impl Image {
         let result = tools.run_command_with_codes(&mut command, &USABLE_CHECK_CODES, |_| {});
         tools.check_interruption()?;
         result.with_context(|| message.clone())?;
-        // QEMU's check of this format ignores the file's length.
-        if self.format == "vdi" {
+        // QEMU does not compare the tables of these formats with the file's length.
+        if matches!(&*self.format, "vdi" | "qcow") {
             let map = tools.run_qemu_img(&[&"map", &"--output=json", &format, &self.path])?;
             let extents: Vec<Value> = serde_json::from_str(&map)?;
             let get_end = |it: &Value| Some(it["offset"].as_u64()? + it["length"].as_u64()?);

@@ -90,7 +90,7 @@ def truncated_images():
     cluster, directory = DevCluster(3), create_directory()
     source = directory / "source"
     source.write_bytes(os.urandom(4 * MIB))
-    for name in ("qcow2", "vmdk", "vdi"):
+    for name in ("qcow2", "vmdk", "vdi", "qcow"):
         run_command("qemu-img", "convert", f"-O{name}", source, directory / name)
         cluster.run_cli(f"volume import {name} {directory / name}")
         os.truncate(directory / name, 2 * MIB)

@@ -61,6 +61,8 @@ pub enum HostCall {
     CreateReplica {
         volume: VolumeId,
         required_bytes: u64,
+        /// The replica will copy an existing volume. See [`crate::DiskSpace::get_admission_floor_bytes`].
+        is_learner: bool,
     },
     /// Gives the first config ([`VolumeConfig::new`]) to the pending replica that it names here, and
     /// deletes one that it does not name. Creates nothing: fails with [`CallError::NotFound`] if the

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskMode, DiskSpace, HostStatus, NodeId};
+use crate::{DiskMode, DiskSpace, DiskStatus, HostStatus, NodeId};
 
 /// For callers that choose at the same time from the same data, as a rebuild's controllers do. No
 /// host then gets more than twice its share.
@@ -11,9 +11,17 @@ pub const INDEPENDENT_SAMPLE_COUNT: usize = 2;
 pub const COORDINATED_SAMPLE_COUNT: usize = 16;
 
 impl DiskSpace {
-    /// Returns the free bytes that a new replica must leave: the reserve, and 5% for the guests.
-    pub fn get_admission_floor_bytes(self) -> u64 {
-        self.reserve_bytes.saturating_add(self.reserve_bytes.max(self.capacity_bytes / 20))
+    /// Returns the free bytes that a new replica must leave: twice the reserve. A learner is about to
+    /// take space that no guest has asked for, so it also leaves the reserve and 5% of the capacity.
+    pub fn get_admission_floor_bytes(self, is_learner: bool) -> u64 {
+        let guest_bytes = if is_learner { self.capacity_bytes / 20 } else { 0 };
+        self.reserve_bytes.saturating_add(self.reserve_bytes.max(guest_bytes))
+    }
+
+    /// Returns the free bytes that a new replica may take.
+    pub fn get_available_bytes(self, is_learner: bool) -> u64 {
+        let floor_bytes = self.get_admission_floor_bytes(is_learner);
+        if self.is_full { 0 } else { self.free_bytes.saturating_sub(floor_bytes) }
     }
 
     /// Returns the free bytes below which the copy to a new replica stops.
@@ -25,7 +33,7 @@ impl DiskSpace {
 /// Of one disk, or the sum over a host's disks that admit replicas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiskLoad {
-    /// The free bytes that new replicas may take.
+    /// The free bytes that learners may take. A create prefers these too, but can do without.
     pub available_bytes: u64,
     /// The sum of the sizes of the volumes that have a replica there.
     pub provisioned_bytes: u64,
@@ -33,8 +41,7 @@ pub struct DiskLoad {
 
 impl DiskLoad {
     pub fn new(space: DiskSpace, provisioned_bytes: u64) -> Self {
-        let available_bytes = space.free_bytes.saturating_sub(space.get_admission_floor_bytes());
-        Self { available_bytes: if space.is_full { 0 } else { available_bytes }, provisioned_bytes }
+        Self { available_bytes: space.get_available_bytes(true), provisioned_bytes }
     }
 
     /// Returns the available bytes that a new replica of `size_bytes` can expect. Volumes are thin,
@@ -57,14 +64,13 @@ impl std::iter::Sum for DiskLoad {
 
 impl HostStatus {
     pub fn get_load(&self) -> DiskLoad {
-        self.list_loads().sum()
+        self.list_active_disks().map(|disk| DiskLoad::new(disk.space, disk.provisioned_bytes)).sum()
     }
 
-    /// Returns the load of each disk that admits a new replica.
-    pub fn list_loads(&self) -> impl Iterator<Item = DiskLoad> {
+    /// Returns the disks that admit a new replica if it fits.
+    pub fn list_active_disks(&self) -> impl Iterator<Item = &DiskStatus> {
         let disks = self.list_running_slots().filter_map(|slot| self.disks.get(&slot));
-        let active = disks.filter(|disk| disk.info.mode == DiskMode::Active);
-        active.map(|disk| DiskLoad::new(disk.space, disk.provisioned_bytes))
+        disks.filter(|disk| disk.info.mode == DiskMode::Active)
     }
 }
 

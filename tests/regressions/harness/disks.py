@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import shutil
 import signal
 from pathlib import Path
 
@@ -124,6 +125,11 @@ class LoopDisk:
 
     def thaw_file_system(self):
         self.thaw_stack.close()
+
+    def fill_to_share(self, used_share):
+        usage = shutil.disk_usage(self.mount_point)
+        length = int(usage.free - usage.total * (1 - used_share))
+        run_command("fallocate", "-l", length, self.mount_point / "filler")
 
     def fill_free_space(self):
         with open(self.mount_point / "filler", "wb") as file:

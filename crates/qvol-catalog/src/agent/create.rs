@@ -169,7 +169,7 @@ pub(super) async fn create_pending_replicas(
     let create_replica = async |&node: &NodeId| {
         let error = match context
             .io
-            .call_host(node, HostCall::CreateReplica { volume, required_bytes })
+            .call_host(node, HostCall::CreateReplica { volume, required_bytes, is_learner: false })
             .await
         {
             Ok(Reply::Replica(member)) => return Ok(member),

@@ -48,7 +48,7 @@ struct Observation {
     has_answered: bool,
     is_being_asked: bool,
     load: DiskLoad,
-    /// The available bytes of the disk that has most.
+    /// What a new volume may take of the disk that has most.
     max_available_bytes: u64,
     refused_at: Option<Duration>,
     /// This node has placed a replica here since the last answer, which the next may not count yet.
@@ -298,7 +298,10 @@ impl Survey {
             has_answered: observation.has_answered || status.has_all_disks(),
             is_being_asked: false,
             load,
-            max_available_bytes: status.list_loads().map(|it| it.available_bytes).fold(0, u64::max),
+            max_available_bytes: status
+                .list_active_disks()
+                .map(|disk| disk.space.get_available_bytes(false))
+                .fold(0, u64::max),
             refused_at: observation.refused_at.filter(|at| now < *at + REFUSAL_TIMEOUT),
             has_new_replica: false,
             is_draining: observation.is_draining,

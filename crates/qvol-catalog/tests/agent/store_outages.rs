@@ -135,7 +135,8 @@ fn one_active_replica_completes_an_interrupted_create() {
     for active_index in 0..3 {
         let volume = VolumeId(active_index as u64 + 1);
         let members = Vec::from_iter((0..3).map(|index| {
-            let call = HostCall::CreateReplica { volume, required_bytes: SIZE_BYTES };
+            let call =
+                HostCall::CreateReplica { volume, required_bytes: SIZE_BYTES, is_learner: false };
             match cluster.run_call(3, Call::Host(get_node_id(index), call)) {
                 Ok(Reply::Replica(member)) => member,
                 other => panic!("unexpected reply {other:?}"),
@@ -160,7 +161,11 @@ fn delayed_create_does_not_revive_a_forgotten_volume() {
     let deleted = delete_volume(&mut cluster, &location);
     run_churn(&mut cluster);
     let config = VolumeConfig::new(deleted.volume, deleted.name, SIZE_BYTES, deleted.voters);
-    let create = HostCall::CreateReplica { volume: config.volume, required_bytes: SIZE_BYTES };
+    let create = HostCall::CreateReplica {
+        volume: config.volume,
+        required_bytes: SIZE_BYTES,
+        is_learner: false,
+    };
     for node in location.nodes {
         cluster.run_call(0, Call::Host(node, create.clone())).unwrap();
         let activate = HostCall::ActivateVolume(config.clone().into());

@@ -109,7 +109,7 @@ impl Gateway {
             Message::AllocateReplica { volume, token, required_bytes, slots } => {
                 let caller =
                     Caller { endpoint: sender, token, allocating_volume: Some(volume), slots };
-                let call = HostCall::CreateReplica { volume, required_bytes };
+                let call = HostCall::CreateReplica { volume, required_bytes, is_learner: true };
                 self.shard_calls.forward_call(context, &self.shards, caller, &call);
             }
             Message::CallHost { token, call } => self.answer_host_call(sender, token, call),

@@ -119,7 +119,10 @@ impl Gateway {
             introduction: context.directory.get_own_host().filter(|_| !is_known).cloned(),
             host_digest: context.directory.get_host_digest(),
             is_to_peer: context.peers.contains(node),
-            load: usable_disks.iter().map(|(_, load, _)| *load).sum(),
+            load: usable_disks
+                .iter()
+                .map(|&(_, space, bytes, _)| crate::DiskLoad::new(space, bytes))
+                .sum(),
         };
         context.peers.record_sent_heartbeat(node, may_skip_next);
         context.send(node, Message::Heartbeat(Box::new(heartbeat)));

@@ -227,18 +227,17 @@ impl LocalShards {
         self.infos.get(&slot).is_none_or(|info| info.mode == DiskMode::Active)
     }
 
-    /// Returns the disks that admit a replica if it fits, each with its space and its replica count.
-    pub fn list_usable_disks(&self, context: &Context) -> Vec<(Slot, crate::DiskLoad, usize)> {
+    /// Returns the disks that admit a replica if it fits, each with its space, provisioned bytes and replica count.
+    pub fn list_usable_disks(
+        &self,
+        context: &Context,
+    ) -> Vec<(Slot, crate::DiskSpace, u64, usize)> {
         let states = self.list_states(context);
         let usable = (self.list_views())
             .filter(|(slot, _)| states[slot] == ShardState::Running && self.is_active(*slot));
         usable
             .map(|(slot, view)| {
-                (
-                    slot,
-                    crate::DiskLoad::new(view.disk.space, view.sum_provisioned_bytes()),
-                    view.replicas.len(),
-                )
+                (slot, view.disk.space, view.sum_provisioned_bytes(), view.replicas.len())
             })
             .collect()
     }

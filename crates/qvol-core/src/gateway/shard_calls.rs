@@ -138,7 +138,7 @@ fn choose_slots(
     let find_pending =
         |volume| shards.find_slots(|it| it.status.volume == volume && it.status.config.is_none());
     let slots = match call {
-        HostCall::CreateReplica { volume, required_bytes } => {
+        HostCall::CreateReplica { volume, required_bytes, is_learner } => {
             let is_allowed = |slot| shards.is_active(slot) && filter.allows_slot(slot);
             if !shards.list_slots().any(is_allowed) {
                 return refuse("has no other disk that admits a replica");
@@ -150,11 +150,12 @@ fn choose_slots(
             if pending.is_empty() && (context.is_stopping || is_draining) {
                 return refuse("is draining or stopping");
             }
-            let best = disks.into_iter().max_by_key(|(slot, load, replica_count)| {
-                let has_room = load.available_bytes >= (*required_bytes).max(1);
+            let best = disks.into_iter().max_by_key(|(slot, space, _, replica_count)| {
+                let available_bytes = space.get_available_bytes(*is_learner);
+                let has_room = available_bytes >= (*required_bytes).max(1);
                 // Volumes are thin, so the replicas already there will claim their share.
                 let share_count = replica_count + count_calls(*slot) + 1;
-                (has_room, pending.contains(slot), load.available_bytes / share_count as u64)
+                (has_room, pending.contains(slot), available_bytes / share_count as u64)
             });
             return Ok(best.map(|(slot, ..)| slot).into_iter().collect());
         }

@@ -93,8 +93,8 @@ fn run_call(
         | HostCall::CommandReplica(_) => {
             return Err(CallError::NotFound);
         }
-        HostCall::CreateReplica { volume, required_bytes } => {
-            let result = replicas.create_replica(context, disk, volume, required_bytes);
+        HostCall::CreateReplica { volume, required_bytes, is_learner } => {
+            let result = replicas.create_replica(context, disk, volume, required_bytes, is_learner);
             let (replica, node, slot) =
                 (result.map_err(CallError::Refused)?, context.id, context.slot);
             return Ok(Reply::Replica(Member { replica, node, slot }));

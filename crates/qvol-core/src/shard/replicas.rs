@@ -61,10 +61,12 @@ impl Replicas {
         disk: &mut Disk<impl Storage>,
         volume: VolumeId,
         required_bytes: u64,
+        is_learner: bool,
     ) -> Result<ReplicaId, String> {
         let host = context.get_host_name(context.id);
         let space = disk.storage.get_space();
-        let missing_bytes = self.get_missing_bytes(context, disk, volume, required_bytes);
+        let missing_bytes =
+            self.get_missing_bytes(context, disk, volume, required_bytes, is_learner);
         if space.is_full || missing_bytes > 0 {
             return Err(format!(
                 "host {host} has too little disk space: {} bytes free, {} required with its reserve and other rebuilds",

@@ -35,11 +35,12 @@ impl Replicas {
         disk: &Disk<impl Storage>,
         volume: VolumeId,
         required_bytes: u64,
+        is_learner: bool,
     ) -> u64 {
         let space = disk.storage.get_space();
         let others = self.values().filter(|replica| replica.record.volume != volume);
         let needed = others.map(|replica| replica.get_uncopied_bytes(context, disk));
-        let needed = needed.chain([space.get_admission_floor_bytes()]);
+        let needed = needed.chain([space.get_admission_floor_bytes(is_learner)]);
         needed.fold(required_bytes, u64::saturating_add).saturating_sub(space.free_bytes)
     }
 
@@ -64,7 +65,8 @@ impl Replicas {
         };
         let replicas = self.values().filter(is_in_doubt);
         let releasable_bytes = replicas.map(|it| disk.storage.get_allocated_bytes(it.id)).sum();
-        let missing_bytes = self.get_missing_bytes(context, disk, config.volume, required_bytes);
+        let missing_bytes =
+            self.get_missing_bytes(context, disk, config.volume, required_bytes, true);
         (1..=releasable_bytes).contains(&missing_bytes)
             && self.get(&id).filter(is_in_doubt).is_some_and(is_dispensable)
     }

@@ -54,7 +54,14 @@ impl Fleet {
             placements.flat_map(|(volume, hosts)| hosts.iter().map(move |host| (volume, *host)))
         };
         let replies = self.run_host_calls(list_replicas().map(|(volume, host)| {
-            (host, HostCall::CreateReplica { volume: get_id(volume), required_bytes: 0 })
+            (
+                host,
+                HostCall::CreateReplica {
+                    volume: get_id(volume),
+                    required_bytes: 0,
+                    is_learner: false,
+                },
+            )
         }));
         let to_member = |reply| match reply {
             Reply::Replica(member) => member,

@@ -76,7 +76,8 @@ impl World {
     ) -> Vec<VolumeIndex> {
         let mut creations = Vec::new();
         for (volume, hosts) in &volumes {
-            let call = HostCall::CreateReplica { volume: volume.id, required_bytes: 0 };
+            let call =
+                HostCall::CreateReplica { volume: volume.id, required_bytes: 0, is_learner: false };
             let start_call = |host: &NodeIndex| {
                 self.start_call(*host, Call::Host(self.get_node_id(*host), call.clone()))
             };

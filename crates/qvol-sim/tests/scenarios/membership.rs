@@ -180,7 +180,11 @@ fn a_delayed_create_does_not_revive_a_wiped_voter() {
         cluster.wipe_disk(C);
         cluster.start_node(C);
 
-        let create = HostCall::CreateReplica { volume: first_config.volume, required_bytes: 0 };
+        let create = HostCall::CreateReplica {
+            volume: first_config.volume,
+            required_bytes: 0,
+            is_learner: false,
+        };
         assert!(
             matches!(cluster.call_host(C, create), Ok(Reply::Replica(member)) if member.replica != old_replica)
         );

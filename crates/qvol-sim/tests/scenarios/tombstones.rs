@@ -194,7 +194,12 @@ fn a_delayed_create_does_not_revive_a_forgotten_volume() {
     cluster.wait_until_forgotten(VOLUME);
     for host in [A, B, C] {
         let volume = first_config.volume;
-        cluster.call_host(host, HostCall::CreateReplica { volume, required_bytes: 0 }).unwrap();
+        cluster
+            .call_host(
+                host,
+                HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false },
+            )
+            .unwrap();
         let activate = HostCall::ActivateVolume(first_config.clone().into());
         assert_eq!(cluster.call_host(host, activate), Err(CallError::NotFound));
     }

@@ -138,6 +138,23 @@ def create_avoids_a_nearly_full_host():
 
 
 @register_case()
+def create_on_a_shared_file_system():
+    """Another program has left 4% of each file system."""
+    cluster = DevCluster(3, {"wal_size": "4MiB"}, disk={"size": 1024 * MIB})
+    for disk in cluster.disks.values():
+        disk.fill_to_share(0.96)
+
+    def has_measured(name):
+        return cluster.get_metrics(name)["qvol_disk_free_bytes"] < 48 * MIB
+
+    assert wait_until(lambda: all(map(has_measured, cluster.nodes)), 30)
+    time.sleep(2)
+    result = cluster.try_cli("volume create disk --size 8MiB", timeout=15)
+    check_promise(result.returncode == 0, f"the create failed: {result.text}")
+    cluster.fill_volume("node1", 8)
+
+
+@register_case()
 def sizes_are_checked_and_spread():
     cluster = DevCluster(6, {"capacity": "10GiB"})
     result = cluster.try_cli("volume create huge --size 2TiB")

@@ -2,12 +2,10 @@
 
 import itertools
 import random
-import shutil
 import time
 
 from harness.blocks import BLOCK_SIZE, MIB, build_block, find_content
 from harness.dev_cluster import DevCluster
-from harness.processes import run_command
 from harness.snapshots import ModelledVolume, read_export
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
@@ -18,12 +16,6 @@ def is_replaced(cluster, node):
     status = cluster.show_volume()
     hosts = [replica["node"] for replica in status["replicas"]]
     return status["state"] == "healthy" and node not in hosts
-
-
-def fill_disk(directory, used_share):
-    usage = shutil.disk_usage(directory)
-    length = int(usage.free - usage.total * (1 - used_share))
-    run_command("fallocate", "-l", length, directory / "filler")
 
 
 def wait_for_allocation(cluster, expected_bytes):
@@ -100,7 +92,7 @@ def lost_host_at_limit_on_full_disks():
         volume.create_snapshot(f"s{number}")
     assert cluster.try_cli("snapshot create disk extra").returncode == 5
     for node in ("node1", "node2"):
-        fill_disk(cluster.disks[node].mount_point, 0.95)
+        cluster.disks[node].fill_to_share(0.95)
     cluster.kill_nodes("node3")
     require_condition(lambda: is_replaced(cluster, "node3"), 90, "the replacement")
     allocated_bytes = sum(lengths) + BLOCK_SIZE

@@ -32,7 +32,7 @@ impl DiskLayout {
                 .max(disk.allocated_bytes),
             used_bytes: disk.allocated_bytes,
             provisioned_bytes: disk.provisioned_bytes,
-            max_used_bytes: total_bytes.saturating_sub(disk.space.get_admission_floor_bytes()),
+            max_used_bytes: total_bytes.saturating_sub(disk.space.get_admission_floor_bytes(true)),
         }
     }
 

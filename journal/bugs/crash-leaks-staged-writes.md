@@ -18,3 +18,9 @@ a lost table write into lost data.
 **Tests.** `punches::discard_frees_a_large_write_that_a_crash_cut_off_before_its_batch`, and the regression case `space.crashes_during_large_writes`.
 
 **Cost.** One punch and sync for each 32 discarded holes of 1 MiB or more, in each block file.
+
+## A second leak, in the data files
+
+The same case failed in 3 of 40 runs with exactly 8 MiB, one step of growth. Each time a data file had that much allocated past its length.
+The kill had come between `fallocate` and the `ftruncate` that extends the file, and a start punches only up to the length. The space stayed in use
+until the file grew again. The file is now extended first. Truncating at each start was rejected, because a wrong length would then lose data.

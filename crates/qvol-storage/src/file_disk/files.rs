@@ -76,8 +76,9 @@ impl OpenFile {
 
     fn preallocate(&self, bytes: Range<u64>, keeps_length: bool) -> io::Result<()> {
         let (flags, length) = (FallocateFlags::KEEP_SIZE, bytes.end - bytes.start);
-        retry_on_intr(|| fallocate(&self.handle, flags, bytes.start, length))?;
+        // First, because no punch would free blocks that a crash or an error left past the file's end.
         self.grow(if keeps_length { 0 } else { bytes.end })?;
+        retry_on_intr(|| fallocate(&self.handle, flags, bytes.start, length))?;
         self.handle.sync_all().map_err(convert_sync_error)
     }
 

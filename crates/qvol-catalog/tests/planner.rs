@@ -88,6 +88,16 @@ fn pinned_replicas_move_only_above_the_threshold() {
 }
 
 #[test]
+fn recovering_disks_take_replicas_only_from_disks_above_the_threshold() {
+    for (count, expected_move_count) in [(8, 0), (9, 3)] {
+        let mut layout = build_layout(6, 2, 10 * GIB);
+        layout.disks.values_mut().for_each(|disk| disk.is_recovering = true);
+        add_volumes(&mut layout, count, [0, 2, 4], GIB, false);
+        assert_eq!(plan_all_moves(&mut layout).len(), expected_move_count);
+    }
+}
+
+#[test]
 fn shared_racks_are_repaired_only_if_another_rack_is_usable() {
     let mut layout = build_layout(6, 3, 100 * GIB);
     add_volumes(&mut layout, 12, [0, 3, 1], GIB / 10, false);

@@ -21,6 +21,8 @@ pub struct DiskLayout {
     pub provisioned_bytes: u64,
     /// The disk admits no replica that takes `used_bytes` beyond this.
     pub max_used_bytes: u64,
+    /// Its host imports data or has seen a mass outage, so it takes only replicas of disks that fill.
+    pub is_recovering: bool,
 }
 
 impl DiskLayout {
@@ -33,6 +35,7 @@ impl DiskLayout {
             used_bytes: disk.allocated_bytes,
             provisioned_bytes: disk.provisioned_bytes,
             max_used_bytes: total_bytes.saturating_sub(disk.space.get_admission_floor_bytes(true)),
+            is_recovering: false,
         }
     }
 
@@ -93,9 +96,12 @@ pub struct LayoutBuilder {
 
 impl LayoutBuilder {
     pub fn add_host(&mut self, status: &HostStatus) {
+        let is_recovering =
+            status.is_replacement_suspended || status.replicas.iter().any(|it| it.import.is_some());
         for slot in status.list_running_slots() {
             let disk = status.disks.get(&slot).filter(|it| it.info.mode == DiskMode::Active);
-            self.disks.extend(disk.map(|it| ((status.host.get_id(), slot), DiskLayout::new(it))));
+            let disk = disk.map(|it| DiskLayout { is_recovering, ..DiskLayout::new(it) });
+            self.disks.extend(disk.map(|it| ((status.host.get_id(), slot), it)));
         }
         for replica in &status.replicas {
             self.allocated_bytes.insert((replica.volume, replica.replica), replica.allocated_bytes);
@@ -137,7 +143,11 @@ impl LayoutBuilder {
                 layout.changes.insert(*volume, change);
                 voters.push(incoming);
             }
+            // A survey waits for dead hosts, and the controller's status is older by that timeout.
+            let has_answered =
+                |it: &Member| self.allocated_bytes.contains_key(&(*volume, it.replica));
             let is_movable = voters.len() == REPLICA_COUNT
+                && config.voters.iter().all(has_answered)
                 && status.state != VolumeState::Unavailable
                 && !config.is_deleted
                 && !catalog.is_leftover(&config.name, *volume)

@@ -196,6 +196,7 @@ impl<'a> Planner<'a> {
             let disk = &layout.disks[to];
             let used_bytes = disk.used_bytes.saturating_add(volume.used_bytes);
             !staying.contains(&to.0)
+                && (reason == MoveReason::HighFill || !disk.is_recovering)
                 && used_bytes <= disk.max_used_bytes
                 && disk.compute_fill(used_bytes) <= max_final_fill.min(MAX_TARGET_FILL)
         };

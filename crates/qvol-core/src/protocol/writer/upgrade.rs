@@ -174,6 +174,10 @@ pub(crate) fn convert_stored_config(mut fields: Map<String, Value>) -> serde_jso
         fields.insert(STATE_FIELD.to_owned(), serde_json::to_value(state)?);
         fields.insert("has_legacy_name".to_owned(), true.into());
         fields.insert("may_have_imports".to_owned(), true.into());
+        // These releases did not record whether an operator had chosen the hosts.
+        let voters = fields.get("voters").and_then(Value::as_array).into_iter().flatten();
+        let replicas = voters.filter_map(|voter| voter.get("replica").cloned()).collect();
+        fields.insert("pinned_replicas".to_owned(), replicas);
     }
     Ok(Value::Object(fields))
 }
@@ -194,6 +198,20 @@ mod tests {
         let stored = serde_json::to_vec(&config).unwrap();
         assert_eq!(serde_json::from_slice::<VolumeConfig>(&stored).unwrap(), config);
         config.writer
+    }
+
+    #[test]
+    fn voters_of_an_earlier_release_are_pinned() {
+        let (replica, node, slot) = (crate::ReplicaId(7), crate::NodeId(1), crate::Slot(0));
+        let voters = vec![crate::Member { replica, node, slot }];
+        let read_pins = |json: &serde_json::Value| {
+            serde_json::from_value::<VolumeConfig>(json.clone()).unwrap().pinned_replicas
+        };
+        let mut json = serde_json::to_value(VolumeConfig { voters, ..<_>::default() }).unwrap();
+        assert_eq!(read_pins(&json), []);
+        json.as_object_mut().unwrap().remove(super::STATE_FIELD).unwrap();
+        (json["writer_generation"], json["fenced_clients"]) = (json!(0), json!([]));
+        assert_eq!(read_pins(&json), [replica]);
     }
 
     fn parse_client(text: &str) -> ClientId {

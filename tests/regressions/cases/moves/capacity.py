@@ -93,6 +93,45 @@ def doubling_under_load_follows_the_dry_run():
     assert len(cluster.read_json("volume list --host node4 --state healthy")) == 3
 
 
+@register_case(core_count=2)
+def kills_during_rebalancing():
+    """A target, a source and then all nodes are killed while replicas move under guests."""
+    rates = {"resync_max_rate": "16MiB", "resync_min_rate": "16MiB"}
+    cluster = DevCluster(6, {**SMALL_DISKS, **rates})
+    cluster.run_cli("rebalance pause")
+    names = create_beside_empty_hosts(cluster, ["node4", "node5", "node6"], 6, "21MiB")
+    data = os.urandom(20 * MIB)
+    for name in names:
+        with cluster.connect_client("node1", name) as client:
+            client.write(MIB, data)
+    guests = [
+        Guest(node.nbd_socket, f"{name}@guest", depth=4)
+        for node, name in zip(cluster.nodes.values(), names)
+    ]
+    cluster.run_cli("rebalance resume")
+
+    def list_running_moves():
+        return cluster.read_json("rebalance status")["running"]
+
+    for end in ("to", "from", None):
+        moves = wait_until(list_running_moves, 30, 0.05)
+        assert moves, f"no move runs before the kill of {end=}"
+        victims = [moves[0][end]["host"]] if end else list(cluster.nodes)
+        cluster.kill_nodes(*victims)
+        time.sleep(1)
+        cluster.start_nodes(*victims)
+
+    def is_settled():
+        volumes = cluster.read_json("volume list --state healthy")
+        return [len(it["replicas"]) for it in volumes] == [3] * 6
+
+    check_promise(wait_until(is_settled, 60, 0.2), "the moves do not end")
+    for guest, name in zip(guests, names):
+        guest.check_service(0, 20)
+        with cluster.connect_client("node1", name) as client:
+            check_promise(client.read(MIB, len(data)) == data, f"the data of {name}")
+
+
 @register_case()
 def rack_returns_from_a_drain():
     cluster = DevCluster(6, options="--racks 3")

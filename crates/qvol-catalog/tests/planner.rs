@@ -70,6 +70,15 @@ fn six_volumes_beside_three_empty_hosts_need_nine_moves() {
 }
 
 #[test]
+fn volume_that_fits_on_the_emptiest_disk_moves_first() {
+    let mut layout = build_layout(6, 0, 10 * GIB);
+    for hosts in [[0, 3, 4], [0, 4, 5], [0, 3, 5], [0, 1, 2], [0, 1, 2], [1, 2, 5]] {
+        add_volumes(&mut layout, 1, hosts, 17 * GIB / 10, false);
+    }
+    assert_eq!(plan_all_moves(&mut layout).len(), 2);
+}
+
+#[test]
 fn nearly_empty_cluster_and_single_volume_stay() {
     for (count, used_bytes) in [(9, GIB / 10), (1, 9 * GIB)] {
         let mut layout = build_layout(6, 0, 10 * GIB);

@@ -22,6 +22,8 @@ const MAX_RELIEF_FILL: u64 = 70 * FILL_PERCENT;
 const MAX_TARGET_FILL: u64 = 90 * FILL_PERCENT;
 /// A smaller difference between two disks is no imbalance.
 const MAX_FILL_GAP: u64 = 10 * FILL_PERCENT;
+/// A disk that is at most this much fuller than the emptiest one is as good a target.
+const EMPTIEST_FILL_TOLERANCE: u64 = FILL_PERCENT;
 /// Moving a replica that takes less of its disk frees no space to speak of.
 const MIN_MOVED_FILL: u64 = FILL_PERCENT / 100;
 /// How many disks a move chooses from, unless there are more racks.
@@ -125,7 +127,7 @@ impl<'a> Planner<'a> {
                 })
                 .max();
             if let Some((.., from)) = source.filter(|_| volume.is_movable && !self.is_full()) {
-                self.try_move(id, from, MoveReason::SharedRack);
+                self.try_move(id, from, MoveReason::SharedRack, u64::MAX);
             }
         }
     }
@@ -137,23 +139,25 @@ impl<'a> Planner<'a> {
         while let Some((_, from)) = sources.pop_last().filter(|_| !self.is_full()) {
             let fill = self.layout.disks[&from].get_fill();
             let emptiest = self.disks_by_rack.values().filter_map(|it| Some(it.first()?.0)).min();
-            if emptiest.is_none_or(|emptiest| fill <= emptiest + MAX_FILL_GAP) {
-                continue;
-            }
+            let Some(emptiest) = emptiest.filter(|it| fill > it + MAX_FILL_GAP) else { continue };
             let reason =
                 if fill > HIGH_FILL { MoveReason::HighFill } else { MoveReason::Imbalance };
-            if self
-                .list_leaving_volumes(from, reason)
-                .into_iter()
-                .any(|id| self.try_move(id, from, reason))
-            {
+            // A volume that fits on the emptiest disk goes first. A fuller target may need a move itself.
+            let max_fill = fill - MAX_FILL_GAP - 1;
+            let max_fills = [max_fill.min(emptiest + EMPTIEST_FILL_TOLERANCE), max_fill];
+            let has_moved = self.list_leaving_volumes(from, reason).iter().any(|ids| {
+                max_fills.iter().any(|max_fill| {
+                    ids.iter().any(|id| self.try_move(*id, from, reason, *max_fill))
+                })
+            });
+            if has_moved {
                 sources.insert((self.layout.disks[&from].get_fill(), from));
             }
         }
     }
 
-    /// Returns the volumes whose replica may leave `from` for `reason`, in the order of preference.
-    fn list_leaving_volumes(&self, from: DiskId, reason: MoveReason) -> Vec<VolumeId> {
+    /// Returns the volumes whose replica may leave `from` for `reason`, in groups of falling preference.
+    fn list_leaving_volumes(&self, from: DiskId, reason: MoveReason) -> Vec<Vec<VolumeId>> {
         let disk = &self.layout.disks[&from];
         let volumes = self.volumes_by_disk.get(&from).into_iter().flatten();
         let large = volumes.take_while(|(bytes, _)| disk.compute_fill(bytes.0) >= MIN_MOVED_FILL);
@@ -163,17 +167,31 @@ impl<'a> Planner<'a> {
             (reason == MoveReason::HighFill || rank == (false, false)).then_some((rank, *id))
         }));
         ranked.sort_by_key(|(rank, _)| *rank);
-        ranked.into_iter().map(|(_, id)| id).collect()
+        let groups = ranked.chunk_by(|left, right| left.0 == right.0);
+        groups.map(|group| group.iter().map(|(_, id)| *id).collect()).collect()
     }
 
-    fn try_move(&mut self, volume: VolumeId, from: DiskId, reason: MoveReason) -> bool {
-        let Some(to) = self.choose_target(volume, from, reason) else { return false };
+    /// `max_fill` limits the target's fill before the move.
+    fn try_move(
+        &mut self,
+        volume: VolumeId,
+        from: DiskId,
+        reason: MoveReason,
+        max_fill: u64,
+    ) -> bool {
+        let Some(to) = self.choose_target(volume, from, reason, max_fill) else { return false };
         let bytes = self.layout.volumes[&volume].used_bytes;
         self.apply_move(PlannedMove { volume, from, to, reason, bytes });
         true
     }
 
-    fn choose_target(&mut self, id: VolumeId, from: DiskId, reason: MoveReason) -> Option<DiskId> {
+    fn choose_target(
+        &mut self,
+        id: VolumeId,
+        from: DiskId,
+        reason: MoveReason,
+        max_fill: u64,
+    ) -> Option<DiskId> {
         let layout = &*self.layout;
         let (volume, source) = (&layout.volumes[&id], &layout.disks[&from]);
         let staying =
@@ -189,9 +207,7 @@ impl<'a> Planner<'a> {
             MoveReason::HighFill => (neighbor_count, level_fill.max(MAX_RELIEF_FILL)),
             MoveReason::Imbalance => (neighbor_count, level_fill),
         };
-        let is_empty_enough = |(fill, _): &&(u64, DiskId)| {
-            reason == MoveReason::SharedRack || fill + MAX_FILL_GAP < source.get_fill()
-        };
+        let is_empty_enough = |(fill, _): &&(u64, DiskId)| *fill <= max_fill;
         let is_admissible = |to: &DiskId| {
             let disk = &layout.disks[to];
             let used_bytes = disk.used_bytes.saturating_add(volume.used_bytes);

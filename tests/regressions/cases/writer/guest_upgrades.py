@@ -80,9 +80,13 @@ def guest_that_has_not_written_since_reboot(variant):
     export = get_export(guest.disk_arguments)
     check_io(guest, "aio_read -P 1 0 4k")
     time.sleep(2)
-    volume = cluster.show_volume()
-    (dead_client,) = volume["writing_clients"]
-    assert dead_client not in volume["connected_clients"], volume
+    (dead_client,) = cluster.show_volume()["writing_clients"]
+    require_condition(
+        lambda: dead_client not in cluster.show_volume()["connected_clients"],
+        30,
+        "0.2.0 to drop the dead guest's connection",
+    )
+    assert cluster.show_volume()["writing_clients"] == [dead_client]
     upgrade_cluster(cluster)
     cluster.run_cli("dev store stall")
     if identity == "same_id":

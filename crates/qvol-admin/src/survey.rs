@@ -6,7 +6,7 @@ use std::{
 };
 
 use qvol_core::{
-    CatalogCopy, HostInfo, HostStatus, Member, MemberState, NodeId, ReplicaCondition,
+    CatalogCopy, HostInfo, HostStatus, Member, MemberState, NameKind, NodeId, ReplicaCondition,
     ReplicaStatus, ShardState, VolumeConfig, VolumeId, VolumeLocation, VolumeState, VolumeStatus,
 };
 
@@ -90,7 +90,11 @@ impl Survey {
     }
 
     /// A name is unknown only if every host has answered, and they are enough to hold a volume.
+    /// A generated name is never reused, so one tombstone of its volume suffices too.
     pub fn build_lookup_error(&self, name: &str) -> ApiError {
+        if NameKind::Generated.parse_id(name).is_some_and(|volume| self.is_deleted(volume)) {
+            return ApiError::volume_not_found(name);
+        }
         let host_count = self.catalog.hosts.len();
         let answer_count = self.answers.values().filter(|host| host.has_all_disks()).count();
         let cause = if answer_count < host_count {

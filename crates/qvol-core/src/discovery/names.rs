@@ -1,7 +1,7 @@
 //! The names that contain their volume's id: `PREFIX.K-VOLUME_ID`, where `K` is a [`NameKind`].
 //!
 //! A create refuses that form and the id is random, so such a name is unique without the store.
-//! Nothing derives an id from a name: a volume of an earlier release may have any name.
+//! No volume is selected by the id in a name: a volume of an earlier release may have any name.
 
 use crate::{MAX_NAME_LENGTH, VolumeId, validate_name};
 
@@ -33,6 +33,11 @@ impl NameKind {
     /// Whether `name` has the form of this kind.
     pub fn matches_name(self, name: &str) -> bool {
         strip_id_suffix(name).is_some_and(|it| name[it.len()..].starts_with(self.get_separator()))
+    }
+
+    /// Returns the id in `name`, if `name` has the form of this kind.
+    pub fn parse_id(self, name: &str) -> Option<VolumeId> {
+        self.matches_name(name).then(|| name[name.len() - ID_LENGTH..].parse().ok())?
     }
 }
 

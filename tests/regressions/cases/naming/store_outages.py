@@ -63,3 +63,16 @@ def lifecycle_without_the_store():
     )
     sizes = {name: it["size_bytes"] for name, it in list_volumes(cluster).items()}
     check_promise(sizes == {"disk": 1 << 30, first_name: 2 << 30}, f"{sizes=}")
+
+
+@register_case()
+def repeated_delete_while_a_host_is_down():
+    """A tombstone proves that a generated name has no volume. A silent host may hold any other."""
+    cluster = DevCluster(4)
+    name = cluster.run_cli(f"{CREATE_COMMAND} --nodes node1,node2,node3").stdout.strip()
+    cluster.kill_nodes("node4")
+    cluster.run_cli(f"volume delete {name}")
+    result = cluster.try_cli(f"volume delete {name} --if-exists")
+    check_promise(result.returncode == 0, f"the repeated delete gave {result.stderr}")
+    result = cluster.try_cli("volume delete job.g-0123456789abcdef --if-exists")
+    assert "cannot determine" in result.stderr, result

@@ -5,7 +5,7 @@ use std::time::Duration;
 use qvol_catalog::*;
 use qvol_core::{
     Call, CallError, Command, CommandAction, CommandId, CommandOutcome, DeleteCondition, HostCall,
-    NameKind, Reply, Settings, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
+    NameKind, NodeId, Reply, Settings, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
 };
 
 use crate::{CONVERGENCE_TIME, cluster::*, from_secs, operations::*};
@@ -38,6 +38,24 @@ fn start_create(cluster: &mut Cluster, pinned: &[usize]) -> u64 {
 fn create_volume(cluster: &mut Cluster, pinned: &[usize]) -> VolumeLocation {
     let token = start_create(cluster, pinned);
     get_single_location(cluster.wait_for_result(token)).unwrap()
+}
+
+/// Returns the config that would activate them.
+fn create_pending_replicas(
+    cluster: &mut Cluster,
+    volume: VolumeId,
+    nodes: [NodeId; 3],
+) -> VolumeConfig {
+    let members = nodes.map(|node| {
+        let call =
+            HostCall::CreateReplica { volume, required_bytes: SIZE_BYTES, is_learner: false };
+        match cluster.run_call(3, Call::Host(node, call)) {
+            Ok(Reply::Replica(member)) => member,
+            other => panic!("unexpected reply {other:?}"),
+        }
+    });
+    let name = NameKind::Generated.format_name("job", volume);
+    VolumeConfig::new(volume, name, SIZE_BYTES, members.into())
 }
 
 /// Returns the config that the volume had.
@@ -134,16 +152,7 @@ fn one_active_replica_completes_an_interrupted_create() {
     cluster.store_fault = StoreFault::Down;
     for active_index in 0..3 {
         let volume = VolumeId(active_index as u64 + 1);
-        let members = Vec::from_iter((0..3).map(|index| {
-            let call =
-                HostCall::CreateReplica { volume, required_bytes: SIZE_BYTES, is_learner: false };
-            match cluster.run_call(3, Call::Host(get_node_id(index), call)) {
-                Ok(Reply::Replica(member)) => member,
-                other => panic!("unexpected reply {other:?}"),
-            }
-        }));
-        let name = NameKind::Generated.format_name("job", volume);
-        let config = VolumeConfig::new(volume, name, SIZE_BYTES, members);
+        let config = create_pending_replicas(&mut cluster, volume, [0, 1, 2].map(get_node_id));
         let location = VolumeLocation::from(&config);
         let call = HostCall::ActivateVolume(config.into());
         cluster.run_call(3, Call::Host(get_node_id(active_index), call)).unwrap();
@@ -210,15 +219,52 @@ fn record_that_the_hosts_have_not_cached_is_removed_after_the_outage() {
     cluster.assert_converged();
 }
 
+/// In virtual time, each message takes 1 ms, and a tick comes every 50 ms.
+fn assert_create_latency(pinned: [usize; 3], limit_millis: u64) {
+    let mut cluster = start_cluster(4);
+    for _ in 0..10 {
+        let start = cluster.now;
+        create_volume(&mut cluster, &pinned);
+        let elapsed = cluster.now - start;
+        assert!(
+            elapsed < Duration::from_millis(limit_millis),
+            "a create on {pinned:?} took {elapsed:?}"
+        );
+    }
+}
+
 #[test]
 fn create_returns_without_waiting_for_a_tick() {
+    assert_create_latency([1, 0, 2], 25);
+    assert_create_latency([1, 2, 3], 25);
+    // Includes the repeated pre-vote of the next test.
+    assert_create_latency([0, 1, 2], 40);
+}
+
+/// A known issue. The pre-vote overtakes the other activations, and is repeated after 20 ms.
+#[test]
+#[should_panic(expected = "a create on [0, 1, 2] took")]
+fn create_on_the_first_replicas_host_needs_no_second_pre_vote() {
+    assert_create_latency([0, 1, 2], 25);
+}
+
+/// A known issue. The create was never acknowledged, so the volume has no data.
+#[test]
+#[should_panic(expected = "the interrupted create left replica_count=1")]
+fn interrupted_create_ends_although_its_only_active_replica_is_down_for_an_hour() {
     let mut cluster = start_cluster(4);
-    for pinned in [[0, 1, 2], [1, 0, 2], [1, 2, 3]].iter().cycle().take(30) {
-        let start = cluster.now;
-        create_volume(&mut cluster, pinned);
-        let elapsed = cluster.now - start;
-        // In virtual time: 1 ms for each message, and 20 ms to repeat a pre-vote that overtakes an
-        // activation. A tick comes every 50 ms.
-        assert!(elapsed < Duration::from_millis(40), "{pinned:?}: {elapsed:?}");
-    }
+    let (volume, nodes) = (VolumeId(1), [1, 2, 3].map(get_node_id));
+    let config = create_pending_replicas(&mut cluster, volume, nodes);
+    cluster.kill_hosts([2, 3]);
+    cluster.run_call(0, Call::Host(nodes[0], HostCall::ActivateVolume(config.into()))).unwrap();
+    cluster.kill_host(1);
+    cluster.start_hosts([2, 3]);
+    cluster.run_for(EXPIRY_TIME);
+    cluster.start_host(1);
+    cluster.run_for(EXPIRY_TIME);
+    let replica_count = count_replicas(&mut cluster);
+    assert!(
+        matches!(replica_count, 0 | 3),
+        "the interrupted create left replica_count={replica_count}"
+    );
 }

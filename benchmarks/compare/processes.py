@@ -33,6 +33,11 @@ def run_main(main: Callable[[], int]) -> None:
         sys.exit("interrupted")
 
 
+def build_environment(overrides: Mapping[str, str] | None) -> dict[str, str]:
+    # Root's node would pin its directory, which then could not be removed.
+    return {**os.environ, "QVOL_REQUIRE_PIN": "false", **(overrides or {})}
+
+
 def run_command(
     *command: object,
     environment: Mapping[str, str] | None = None,
@@ -48,8 +53,7 @@ def run_command(
     try:
         process = subprocess.Popen(
             words,
-            # Root's node would pin its directory, which then could not be removed.
-            env={**os.environ, "QVOL_REQUIRE_PIN": "false", **(environment or {})},
+            env=build_environment(environment),
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
@@ -87,7 +91,7 @@ def run_server(
     with log_path.open("w") as log:
         process = subprocess.Popen(
             [str(word) for word in command],
-            env={**os.environ, **(environment or {})},
+            env=build_environment(environment),
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,

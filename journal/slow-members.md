@@ -58,3 +58,16 @@ An absence ended after 10 s of answers, so a host that failed again during each 
 Counting the resync itself as absence would replace a host that returns just before `replace_delay`, and every host whose resync is long after a mass outage.
 So a resync only keeps the absence open, and the next failure or skip adds the time in between.
 One skip late in a resync that has outlasted `replace_delay` therefore starts a replacement. That costs a rebuild and no copy: the voter stays until the learner is complete.
+
+## Sensitivity to timing
+
+9c7a67d5 only let a create return earlier on its controller's own node, which shifts the start of each scenario. Three then failed, and pass on its parent:
+
+| Scenario | At 9c7a67d5 |
+|---|---|
+| `large_writes_that_wait_for_a_slow_disk_cause_no_takeover` | Seed 1 has four more takeovers after the first 10 s |
+| `overload_alone_causes_no_takeover_skip_or_resync` | One member is skipped |
+| `a_slow_link_costs_four_writers_at_most_400_ms` | 673 ms at a factor of 20 |
+
+The commit is reverted, which fixes none of this: the rules hold for the scenarios' timings, and not for all. The causes are not traced. Larger config records once
+raised the last figure to 900 ms in the same way. `resync_admission_protects_bystanders` is similar: seeds 1 to 4 give 2.94, 3.14, 3.10 and 3.06 against its limit of 3.

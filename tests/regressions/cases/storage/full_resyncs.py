@@ -59,6 +59,8 @@ def rebuild_from_shared_sources(variant):
     full_hosts = [f"node{number}" for number in range(5, 9)]
     capacities = {f"{host}.capacity": "56MiB" for host in full_hosts}
     cluster = DevCluster(8, {"wal_size": "8MiB", **rates, **capacities})
+    # It would move the full hosts' replicas to node4, which ends their resyncs.
+    cluster.run_cli("rebalance pause")
     cluster.create_volume()
     cluster.fill_volume("node1", 16)
     hosts = {f"{host}-{index}": host for host in full_hosts for index in range(2)}

@@ -194,7 +194,8 @@ class Qvol(System):
         return total_bytes
 
     def run_dev(self, *arguments: str) -> str:
-        return run_command(self.binary, "dev", *arguments, "--dir", self.directory)
+        command = [self.binary, "dev", *arguments, "--dir", self.directory]
+        return run_command(*command, environment=self.environment)
 
     def run_volume(self, *arguments: str) -> str:
         config = self.directory / "qvol.toml"

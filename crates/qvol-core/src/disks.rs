@@ -65,6 +65,8 @@ pub struct DiskStatus {
     pub allocated_bytes: u64,
     /// Those that are [`crate::ReplicaCondition::Copied`].
     pub copied_replica_count: usize,
+    #[serde(default)]
+    pub images: crate::ImageStatuses,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -90,6 +90,10 @@ define_id!(
     SnapshotId
 );
 define_id!(
+    /// Derived from the ids of a volume and of its snapshot.
+    ImageId
+);
+define_id!(
     /// Random at each start of a process.
     Incarnation
 );

@@ -256,6 +256,7 @@ impl LocalShards {
                 boot_number,
                 marker,
                 is_pinned,
+                images: view.disk.images.clone(),
                 replica_count: list_replicas().filter(|it| it.config.is_some()).count(),
                 provisioned_bytes: view.sum_provisioned_bytes(),
                 allocated_bytes: list_replicas().map(|it| it.allocated_bytes).sum(),

@@ -6,6 +6,7 @@ pub(crate) mod discovery;
 pub(crate) mod elapsed;
 pub(crate) mod endpoint;
 pub(crate) mod history;
+pub(crate) mod images;
 pub(crate) mod limits;
 pub(crate) mod message;
 mod message_bounds;

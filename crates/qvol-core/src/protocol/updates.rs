@@ -88,6 +88,7 @@ pub(crate) struct DiskSummary {
     pub is_pinned: bool,
     pub resync_limits: ResyncLimits,
     pub counters: Counters,
+    pub images: crate::ImageStatuses,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -9,6 +9,7 @@ use std::{
 
 use super::{
     context::Context,
+    images::Images,
     queues::read_queue::ReadQueue,
     queues::write_queue::WriteQueue,
     records::{NodeRecord, save_record},
@@ -107,6 +108,7 @@ pub(super) struct Disk<S> {
     pub first_wal_identity: Option<WalIdentity>,
     pub witnesses: Witnesses,
     pub cohorts: Cohorts,
+    pub images: Images,
     /// Covers what the evidence of a rollback has changed.
     pub verdict_position: WalPosition,
     pub queries: BTreeMap<u64, QueryOwner>,
@@ -133,6 +135,7 @@ impl<S: Storage> Disk<S> {
             first_wal_identity: None,
             witnesses,
             cohorts: Cohorts::default(),
+            images: Images::default(),
             verdict_position: 0,
             queries: BTreeMap::new(),
             writes: WriteQueue::default(),

@@ -7,6 +7,7 @@ mod calls;
 mod commands;
 mod context;
 mod disk;
+mod images;
 mod leases;
 mod majority_probes;
 mod publisher;

@@ -135,6 +135,7 @@ fn summarize_disk(
         is_pinned: disk.is_pinned,
         resync_limits: disk.get_resync_limits(context),
         counters: context.counters.clone(),
+        images: disk.images.get_statuses(),
     }
 }
 

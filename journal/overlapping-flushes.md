@@ -13,6 +13,9 @@ changes metadata, as a first write to preallocated space does. Another request's
 The rule alone starved the WAL: a growth that failed each second also failed each repetition of a slow frame. So the data files do not grow while the WAL's failures are recent.
 The removal of an imported file hid the failure of its flush, and now reports it.
 
+A durable write's `ENOSPC` counts as a failed flush too, because a thin device reports its own lack of space that way. The file layer used to repeat such a write up to 100 times without a report.
+That served the sparse engine, whose writes into holes could exhaust ext4's reservations. The mapped files are preallocated, so the repetition is deleted.
+
 **Cost.** `engine_bench --engines 1 --volumes 4 --volume-mib 64 --wal-mib 32 --seconds 2`, on a write-back virtio disk without FUA, on a busy machine. Three alternating runs, in requests/s:
 
 | Writes | No barrier | Syncs held | Durable writes held too |

@@ -196,6 +196,12 @@ impl DiskError {
     pub(crate) fn is_device_failure(&self) -> bool {
         matches!(self, Self::Failed(_))
     }
+
+    /// Whether a flush may have failed, and dropped the device's cache. The `ENOSPC` of a durable
+    /// write does not say whether the file system is full, or a thin device has failed the flush.
+    pub(crate) fn may_be_failed_flush(&self, is_write: bool) -> bool {
+        self.is_device_failure() || (is_write && *self == Self::NoSpace)
+    }
 }
 
 pub type DiskResult = Result<Response, DiskError>;

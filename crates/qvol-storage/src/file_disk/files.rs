@@ -11,7 +11,6 @@ use std::{
         atomic::{AtomicU64, Ordering},
     },
     thread,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -37,9 +36,6 @@ use crate::{
 pub const MAX_IOVEC_COUNT: usize = 1024;
 /// The unit of `st_blocks`.
 const STAT_BLOCK_BYTES: u64 = 512;
-const MAX_WRITE_ATTEMPT_COUNT: u32 = 100;
-/// Below this much free space, `ENOSPC` is final.
-const MIN_RETRY_FREE_BYTES: u64 = 64 << 20;
 /// With fewer free inodes a file system counts as full. Writes on their way may need the rest.
 const MIN_FREE_INODE_COUNT: u64 = 16;
 
@@ -228,8 +224,7 @@ impl Files {
                 });
             }
             Request::Write { file, offset, buffers, is_durable } => {
-                let write = || self.write(file, offset, &buffers, is_durable);
-                (file, retry_allocation(write, || self.get_free_bytes()))
+                (file, self.write(file, offset, &buffers, is_durable))
             }
             Request::Sync { file } => {
                 let sync =
@@ -300,7 +295,7 @@ impl Files {
         let metadata = handle.metadata()?;
         if metadata.len() == 0 {
             // This or a concurrent call created the file. No write may precede its durable name.
-            self.directory.handle.sync_all()?;
+            self.directory.handle.sync_all().map_err(convert_sync_error)?;
         }
         let (length, inode) = (metadata.len().into(), metadata.ino());
         let (growth_lock, last_use) = Default::default();
@@ -340,10 +335,6 @@ impl Files {
         Ok(open_file)
     }
 
-    fn get_free_bytes(&self) -> io::Result<u64> {
-        Ok(compute_free_bytes(&fstatvfs(&self.directory.handle)?))
-    }
-
     fn remove(&self, file: FileId) -> io::Result<()> {
         lock(&self.sparse_files).remove(&file);
         let open_file = lock(&self.open_files).remove(&file);
@@ -379,43 +370,9 @@ fn compute_free_bytes(statistics: &StatVfs) -> u64 {
     if is_underflow || lacks_inodes { 0 } else { statistics.f_bavail * statistics.f_frsize }
 }
 
-/// Repeats `write` while it reports `ENOSPC` although the file system has room.
-///
-/// ext4 sets aside up to 8 MiB around each write into a hole of a large file, and `statvfs` counts
-/// that as free. Writes to thin volumes can set aside all free space that way. ext4 then takes some
-/// back, but gives up if concurrent writes get it first.
-fn retry_allocation(
-    mut write: impl FnMut() -> io::Result<()>,
-    get_free_bytes: impl Fn() -> io::Result<u64>,
-) -> io::Result<()> {
-    for _ in 1..MAX_WRITE_ATTEMPT_COUNT {
-        let result = write();
-        if !result.as_ref().is_err_and(|error| error.kind() == ErrorKind::StorageFull)
-            || get_free_bytes()? < MIN_RETRY_FREE_BYTES
-        {
-            return result;
-        }
-        thread::sleep(Duration::from_millis(1));
-    }
-    write()
-}
-
 #[cfg(test)]
 mod tests {
-    use rustix::io::Errno;
-
     use super::*;
-
-    /// Returns the result and the attempt count of a write that fails `failure_count` times.
-    fn run_write(error: Errno, failure_count: u32, free_bytes: u64) -> (Option<Errno>, u32) {
-        let mut attempt_count = 0;
-        let write = || {
-            attempt_count += 1;
-            if attempt_count <= failure_count { Err(error.into()) } else { Ok(()) }
-        };
-        let result = retry_allocation(write, || Ok(free_bytes));
-        (result.err().as_ref().and_then(Errno::from_io_error), attempt_count)
-    }
 
     #[test]
     fn failed_removal_step_removes_the_file_and_reports_the_failure() {
@@ -455,19 +412,5 @@ mod tests {
             (statistics.f_files, statistics.f_favail) = (inode_count, free_count);
             assert_eq!(compute_free_bytes(&statistics), expected_bytes);
         }
-    }
-
-    #[test]
-    fn enospc_with_free_space_is_retried_a_bounded_number_of_times() {
-        assert_eq!(run_write(Errno::NOSPC, 3, MIN_RETRY_FREE_BYTES), (None, 4));
-        let expected = (Some(Errno::NOSPC), MAX_WRITE_ATTEMPT_COUNT);
-        assert_eq!(run_write(Errno::NOSPC, u32::MAX, MIN_RETRY_FREE_BYTES), expected);
-    }
-
-    #[test]
-    fn full_disk_and_other_errors_are_not_retried() {
-        assert_eq!(run_write(Errno::NOSPC, 1, MIN_RETRY_FREE_BYTES - 1), (Some(Errno::NOSPC), 1));
-        assert_eq!(run_write(Errno::DQUOT, 1, u64::MAX), (Some(Errno::DQUOT), 1));
-        assert_eq!(run_write(Errno::IO, 1, u64::MAX), (Some(Errno::IO), 1));
     }
 }

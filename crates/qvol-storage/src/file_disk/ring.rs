@@ -127,7 +127,7 @@ impl Ring {
         }
     }
 
-    /// `workers` repeat transfers that were short, interrupted or out of space.
+    /// `workers` repeat transfers that were short or interrupted.
     pub fn collect_completions(
         &mut self,
         completions: &mut VecDeque<(usize, DiskResult)>,
@@ -144,10 +144,6 @@ impl Ring {
                     Ok(Response::Data(buffer))
                 }
                 (Ok(length), _) if length == expected_length => Ok(Response::Done),
-                (Err(Errno::NOSPC), request @ Request::Write { .. }) => {
-                    workers.start(tag, request);
-                    continue;
-                }
                 (Err(error @ (Errno::NOSPC | Errno::DQUOT)), Request::Sync { file }) => {
                     Err(convert_error(file, convert_sync_error(error.into())))
                 }

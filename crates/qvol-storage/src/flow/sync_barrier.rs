@@ -62,7 +62,8 @@ impl SyncBarrier {
     pub fn record_completion(&mut self, tag: usize, result: &DiskResult) -> bool {
         let index = self.running.iter().position(|flush| flush.tag == tag);
         let Some(flush) = index.and_then(|index| self.running.remove(index)) else { return false };
-        if result.as_ref().is_err_and(DiskError::is_device_failure) {
+        let is_write = matches!(flush.kind, Kind::CachedWrite { .. });
+        if result.as_ref().is_err_and(|error| error.may_be_failed_flush(is_write)) {
             let overlapping = self.held.iter_mut().filter(|held| held.number > flush.number);
             for other in overlapping.chain(&mut self.running) {
                 if let Kind::CachedWrite { is_dropped } = &mut other.kind {

@@ -6,7 +6,7 @@ use qvol_core::{Priority, ReplicaId};
 
 use super::{archive::ARCHIVE_ID, map::MissingPage, run::Address};
 use crate::{
-    FileId, Request,
+    DiskError, FileId, Request,
     flow::{IoClass, StagedWrite},
     io::{ReadSubject, RequestPurpose},
     wal::WalWrite,
@@ -64,13 +64,15 @@ pub enum SpaceIo {
 }
 
 impl Purpose {
-    /// Whether the request writes or syncs, so that its failure may drop the device's cache. All
-    /// files share that.
-    pub fn may_flush_device(&self) -> bool {
-        !matches!(
-            self,
-            Self::Query(..) | Self::Timer | Self::Space(SpaceIo::Measure | SpaceIo::ReadGroup(_))
-        )
+    /// Whether the request's `error` may have dropped the device's cache, which all files share.
+    pub fn may_have_dropped_cache(&self, error: &DiskError) -> bool {
+        match self {
+            Self::Query(..)
+            | Self::Timer
+            | Self::Space(SpaceIo::Measure | SpaceIo::ReadGroup(_)) => false,
+            Self::Space(_) | Self::Reclaim => error.may_be_failed_flush(false),
+            Self::Wal(..) | Self::Stage(_) | Self::Checkpoint(_) => error.may_be_failed_flush(true),
+        }
     }
 }
 

@@ -29,6 +29,8 @@ struct DroppingDisk {
     disk: SimulatedDisk,
     is_failing: fn(&Request) -> bool,
     synced_file: FileId,
+    /// What the failing request returns.
+    error: DiskError,
     /// From the drop to the report of the failure, as by a slow worker thread.
     report_delay: Option<Duration>,
     held: Option<(usize, Request)>,
@@ -48,6 +50,7 @@ impl DroppingDisk {
             disk: SimulatedDisk::new(seed, <_>::default()),
             is_failing: |_| false,
             synced_file,
+            error: fail_if(true).unwrap_err(),
             report_delay: None,
             held: None,
             failing_tag: None,
@@ -69,7 +72,7 @@ impl DroppingDisk {
                 self.failing_tag = Some(tag);
                 self.disk.start(tag, Request::Sleep { duration });
             }
-            None => self.failures.push_back((tag, Err(fail_if(true).unwrap_err()))),
+            None => self.failures.push_back((tag, Err(self.error.clone()))),
         }
     }
 }
@@ -120,7 +123,7 @@ impl Disk for DroppingDisk {
         let (tag, result) = self.failures.pop_front().or_else(|| self.disk.pop_completion())?;
         self.sync_tags.retain(|sync_tag| *sync_tag != tag);
         let is_failing = self.failing_tag.take_if(|failing_tag| *failing_tag == tag).is_some();
-        Some((tag, fail_if(is_failing).and(result)))
+        Some((tag, if is_failing { Err(self.error.clone()) } else { result }))
     }
 
     fn run_blocking(&mut self, request: Request) -> DiskResult {
@@ -161,9 +164,23 @@ fn check_dropped_writes(
     synced_file: FileId,
     is_reported_late: bool,
 ) {
+    check_dropped_writes_with_error(
+        is_failing,
+        synced_file,
+        is_reported_late,
+        &fail_if(true).unwrap_err(),
+    );
+}
+
+fn check_dropped_writes_with_error(
+    is_failing: fn(&Request) -> bool,
+    synced_file: FileId,
+    is_reported_late: bool,
+    error: &DiskError,
+) {
     for seed in 0..SEED_COUNT {
-        let report_delay = is_reported_late.then_some(REPORT_DELAY);
-        let disk = DroppingDisk { report_delay, ..DroppingDisk::new(seed, synced_file) };
+        let (report_delay, error) = (is_reported_late.then_some(REPORT_DELAY), error.clone());
+        let disk = DroppingDisk { report_delay, error, ..DroppingDisk::new(seed, synced_file) };
         let mut harness = Harness::open(disk, EngineOptions::for_simulation());
         harness.create_replica(FIRST).unwrap();
         harness.create_replica(SECOND).unwrap();
@@ -220,8 +237,18 @@ fn is_wal_write(request: &Request) -> bool {
 /// The second frame's flush fails and drops the first frame, whose own flush then succeeds.
 #[test]
 fn wal_frame_that_another_flush_drops_is_not_acknowledged() {
+    check_dropped_frame(&fail_if(true).unwrap_err());
+}
+
+#[test]
+fn wal_frame_that_a_thin_device_drops_with_enospc_is_not_acknowledged() {
+    check_dropped_frame(&DiskError::NoSpace);
+}
+
+fn check_dropped_frame(error: &DiskError) {
     for report_delay in [None, Some(REPORT_DELAY)] {
-        let disk = DroppingDisk { report_delay, ..DroppingDisk::new(0, FileId::Wal) };
+        let error = error.clone();
+        let disk = DroppingDisk { report_delay, error, ..DroppingDisk::new(0, FileId::Wal) };
         let mut harness = Harness::open(disk, EngineOptions::for_simulation());
         harness.create_replica(FIRST).unwrap();
         harness.create_replica(SECOND).unwrap();
@@ -252,6 +279,13 @@ fn failed_growth_during_a_write_back_loses_nothing() {
 #[test]
 fn failed_wal_write_during_a_write_back_loses_nothing() {
     check_dropped_writes(is_wal_write, DATA, false);
+}
+
+#[test]
+fn wal_write_that_a_thin_device_fails_with_enospc_during_a_write_back_loses_nothing() {
+    for is_reported_late in [false, true] {
+        check_dropped_writes_with_error(is_wal_write, DATA, is_reported_late, &DiskError::NoSpace);
+    }
 }
 
 #[test]

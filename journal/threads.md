@@ -99,6 +99,22 @@ With the kept changes, on the disk, against the single thread before any flow co
 In one run of each isolation row on tmpfs, the light p99 went from 15.9 to 17.2 ms beside large writes, from 13.3 to 11.6 beside large reads,
 and from 22.4 to 17.1 beside depth 128. The second build also had the shard's newer window.
 
+## The number of threads
+
+A storm of 600 nodes once failed because `fork` returned EAGAIN, with over 22,000 threads on a machine whose `kernel.pid_max` was 32,768.
+The same storm with 12 nodes, sampled every 0.2 s, shows whose they were. These are the counts for each node, at the peak of their sum:
+
+| | 0.2.0 | Mapped layout |
+|---|---|---|
+| Threads that always exist, with the `socket-closer` process | 12 | 14 |
+| Disk workers | 11.4 | 1.9 |
+| The kernel's io_uring workers | 7.2 | 1.0 |
+| Tokio's blocking threads | 1.7 | 1.3 |
+| For 600 nodes | 19,400 | 11,000 |
+
+The sparse layout opened, extended and synced files for each replica, each on a worker. Both kinds of worker are limited to 128 for each disk.
+Only Tokio's two pools had no useful limit, 512 each, and now have 8. The storm prints its threads by name.
+
 ## What remains
 
 - Linux ends a killed process only once its disk I/O has ended, and its sockets stay open until then. SIGTERM closes them first.

@@ -13,10 +13,10 @@ import subprocess
 import sys
 import time
 import urllib.request
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -76,6 +76,12 @@ def print_scheduling(pids: list[int]) -> None:
     cpu_seconds = [read_cpu_seconds([pid]) for pid in pids]
     print(f"CPU seconds since the start by node: {format_distribution(cpu_seconds)}")
     print(f"seconds in the run queue by node: {format_distribution(wait_seconds)}")
+    thread_counts: Counter[str] = Counter()
+    for pid in pids:
+        for path in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):  # The thread has exited.
+                thread_counts[(path / "comm").read_text().strip()] += 1
+    print(f"threads: {thread_counts.total()}, by name {thread_counts.most_common(5)}")
 
 
 class Storm:

@@ -16,6 +16,8 @@ use tokio::{
 
 use crate::*;
 
+/// Each DNS lookup of an endpoint takes one, and outlasts its request. Tokio's default is 512.
+const MAX_BLOCKING_THREAD_COUNT: usize = 8;
 /// Operations in progress; more wait in their callers.
 const MAX_ACTIVE_OPERATION_COUNT: usize = 1024;
 
@@ -46,7 +48,10 @@ impl Catalog {
         node: Arc<dyn NodeClient>,
     ) -> io::Result<Self> {
         let store = config.open(cluster)?.into();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .build()?;
         let (submissions, submission_receiver) = mpsc::channel(1);
         let (health_sender, health) = watch::channel(StoreHealth::default());
         std::thread::Builder::new().name("catalog".into()).spawn(move || {

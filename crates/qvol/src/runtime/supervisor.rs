@@ -17,6 +17,8 @@ use tokio::{
 
 use super::{heap::trim_heap_when_idle, logging::LogMonitor};
 
+/// Each request for the rebalancing plan takes one. Tokio's default is 512.
+const MAX_BLOCKING_THREAD_COUNT: usize = 8;
 const CREDENTIALS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Under systemd, the time for the handovers and for closing the disks.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,7 +39,10 @@ impl Supervisor {
     /// event loop keeps serving I/O.
     pub fn spawn(self, service: impl Future<Output = ()> + Send + 'static) -> anyhow::Result<()> {
         spawn_shutdown_thread(self.node.clone())?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+            .enable_all()
+            .build()?;
         {
             let _context = runtime.enter();
             let hangup = signal(SignalKind::hangup())?;

@@ -171,7 +171,7 @@ pub enum BlockContent {
 pub struct BlockRun {
     pub first_block: u64,
     pub block_count: u64,
-    /// The index of the entry that wrote the blocks.
+    /// The index of the entry that wrote the blocks. At 0, a clone has its image's content.
     pub version: LogIndex,
     pub content: BlockContent,
 }
@@ -197,6 +197,11 @@ impl BlockRun {
         let candidates = runs.filter(|run| run.get_blocks().contains(&block));
         let candidates = candidates.map(|run| run.slice(block..block + 1));
         candidates.max_by_key(|run| (run.version, !run.is_corrupt(), !run.is_unconfirmed()))
+    }
+
+    /// Makes the run lose any merge. As zeroes it would compete with a clone's image.
+    pub(crate) fn mask(&mut self) {
+        (self.version, self.content) = (0, BlockContent::Corrupt);
     }
 
     pub fn get_blocks(&self) -> Range<u64> {

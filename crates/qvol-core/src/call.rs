@@ -63,6 +63,8 @@ pub enum HostCall {
         required_bytes: u64,
         /// The replica will copy an existing volume. See [`crate::DiskSpace::get_admission_floor_bytes`].
         is_learner: bool,
+        /// That of a clone. The disk must have a whole copy, or for a learner the space for one.
+        image: Option<Arc<crate::Image>>,
     },
     /// Gives the first config ([`VolumeConfig::new`]) to the pending replica that it names here, and
     /// deletes one that it does not name. Creates nothing: fails with [`CallError::NotFound`] if the

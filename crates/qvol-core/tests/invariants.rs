@@ -55,7 +55,8 @@ impl Host {
 
     /// Returns the config of a new volume, which its replica has adopted.
     fn create_volume(&mut self, volume: VolumeId) -> VolumeConfig {
-        let call = HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false };
+        let call =
+            HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false, image: None };
         let Reply::Replica(member) = self.call_host(call) else { panic!("no replica") };
         let voters = vec![member];
         let mut config = VolumeConfig::new(volume, format!("disk{}", volume.0), 4096, voters);

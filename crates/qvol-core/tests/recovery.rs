@@ -37,7 +37,8 @@ fn call_host(node: &mut Node<MemoryStorage>, now: &mut Duration, call: HostCall)
 fn replica_whose_data_is_missing_can_be_discarded_but_not_recovered() {
     let (mut node, mut now) = (start_node(MemoryStorage::default(), 1), Duration::ZERO);
     let volume = VolumeId(1);
-    let create = HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false };
+    let create =
+        HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false, image: None };
     let Reply::Replica(member) = call_host(&mut node, &mut now, create) else { unreachable!() };
     let voters = vec![member];
     let config = VolumeConfig::new(volume, "disk".into(), 4096, voters);

@@ -140,6 +140,7 @@ impl Host {
             volume,
             required_bytes: 0,
             is_learner: false,
+            image: None,
         });
         let Ok(Reply::Replica(member)) = reply else { panic!("CreateReplica returned {reply:?}") };
         let config = VolumeConfig::new(volume, format!("disk{}", volume.0), 4096, vec![member]);
@@ -158,6 +159,7 @@ fn a_gateway_without_shards_reports_its_status_and_refuses_replicas() {
         volume: VolumeId(1),
         required_bytes: 0,
         is_learner: false,
+        image: None,
     });
     assert_eq!(result, Err(CallError::Refused("host host has no disk".into())));
 }
@@ -200,7 +202,12 @@ fn create_large_disk(replica_count: u64, tombstone_count: u64) -> MemoryStorage 
     let (node, mut shard) = (host.gateway.get_id(), host.shards.remove(&SLOTS[0]).unwrap());
     for volume in (0..replica_count + tombstone_count).map(VolumeId) {
         let call = match volume.0 < replica_count {
-            true => HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false },
+            true => HostCall::CreateReplica {
+                volume,
+                required_bytes: 0,
+                is_learner: false,
+                image: None,
+            },
             false => HostCall::TombstoneVolume(volume),
         };
         shard.handle_message(node.into(), Message::CallHost { token: volume.0, call });
@@ -236,7 +243,12 @@ fn no_pattern_of_lost_updates_hides_a_replica() {
             ..Host::new(&SLOTS[..1])
         };
         for volume in (0..REPLICA_COUNT).map(VolumeId) {
-            let call = HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false };
+            let call = HostCall::CreateReplica {
+                volume,
+                required_bytes: 0,
+                is_learner: false,
+                image: None,
+            };
             let message = Message::CallHost { token: u64::MAX - volume.0, call };
             host.shards.get_mut(&SLOTS[0]).unwrap().handle_message(NodeId(1).into(), message);
             host.run_step();

@@ -169,7 +169,10 @@ pub(super) async fn create_pending_replicas(
     let create_replica = async |&node: &NodeId| {
         let error = match context
             .io
-            .call_host(node, HostCall::CreateReplica { volume, required_bytes, is_learner: false })
+            .call_host(
+                node,
+                HostCall::CreateReplica { volume, required_bytes, is_learner: false, image: None },
+            )
             .await
         {
             Ok(Reply::Replica(member)) => return Ok(member),

@@ -209,7 +209,8 @@ fn handshake_refuses_a_name_that_two_volumes_have() {
     cluster.create_volume(0, "disk", &[0, 1, 2]).unwrap();
     let volume = VolumeId(7);
     let voters = (3..6).map(get_node_id).map(|node| {
-        let call = HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false };
+        let call =
+            HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false, image: None };
         let Ok(Reply::Replica(member)) = cluster.run_call(0, Call::Host(node, call)) else {
             panic!()
         };

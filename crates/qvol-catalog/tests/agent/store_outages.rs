@@ -47,8 +47,12 @@ fn create_pending_replicas(
     nodes: [NodeId; 3],
 ) -> VolumeConfig {
     let members = nodes.map(|node| {
-        let call =
-            HostCall::CreateReplica { volume, required_bytes: SIZE_BYTES, is_learner: false };
+        let call = HostCall::CreateReplica {
+            volume,
+            required_bytes: SIZE_BYTES,
+            is_learner: false,
+            image: None,
+        };
         match cluster.run_call(3, Call::Host(node, call)) {
             Ok(Reply::Replica(member)) => member,
             other => panic!("unexpected reply {other:?}"),
@@ -174,6 +178,7 @@ fn delayed_create_does_not_revive_a_forgotten_volume() {
         volume: config.volume,
         required_bytes: SIZE_BYTES,
         is_learner: false,
+        image: None,
     };
     for node in location.nodes {
         cluster.run_call(0, Call::Host(node, create.clone())).unwrap();

@@ -106,10 +106,11 @@ impl Gateway {
                 self.enqueue_store_query(NameQuery { from, name, token })
             }
 
-            Message::AllocateReplica { volume, token, required_bytes, slots } => {
+            Message::AllocateReplica { volume, token, required_bytes, slots, image } => {
                 let caller =
                     Caller { endpoint: sender, token, allocating_volume: Some(volume), slots };
-                let call = HostCall::CreateReplica { volume, required_bytes, is_learner: true };
+                let call =
+                    HostCall::CreateReplica { volume, required_bytes, is_learner: true, image };
                 self.shard_calls.forward_call(context, &self.shards, caller, &call);
             }
             Message::CallHost { token, call } => self.answer_host_call(sender, token, call),

@@ -227,6 +227,11 @@ impl LocalShards {
         self.infos.get(&slot).is_none_or(|info| info.mode == DiskMode::Active)
     }
 
+    pub fn has_image(&self, slot: Slot, image: &crate::Image) -> bool {
+        let view = self.by_slot.get(&slot).and_then(Option::as_ref);
+        view.is_some_and(|it| it.disk.images.iter().any(|status| status.is_copy_of(image)))
+    }
+
     /// Returns the disks that admit a replica if it fits, each with its space, provisioned bytes and replica count.
     pub fn list_usable_disks(
         &self,

@@ -138,7 +138,7 @@ fn choose_slots(
     let find_pending =
         |volume| shards.find_slots(|it| it.status.volume == volume && it.status.config.is_none());
     let slots = match call {
-        HostCall::CreateReplica { volume, required_bytes, is_learner } => {
+        HostCall::CreateReplica { volume, required_bytes, is_learner, image } => {
             let is_allowed = |slot| shards.is_active(slot) && filter.allows_slot(slot);
             if !shards.list_slots().any(is_allowed) {
                 return refuse("has no other disk that admits a replica");
@@ -155,7 +155,14 @@ fn choose_slots(
                 let has_room = available_bytes >= (*required_bytes).max(1);
                 // Volumes are thin, so the replicas already there will claim their share.
                 let share_count = replica_count + count_calls(*slot) + 1;
-                (has_room, pending.contains(slot), available_bytes / share_count as u64)
+                let has_image = image.as_ref().is_some_and(|it| shards.has_image(*slot, it));
+                let is_admitted = has_room && (has_image || *is_learner || image.is_none());
+                (
+                    is_admitted,
+                    pending.contains(slot),
+                    has_image,
+                    available_bytes / share_count as u64,
+                )
             });
             return Ok(best.map(|(slot, ..)| slot).into_iter().collect());
         }

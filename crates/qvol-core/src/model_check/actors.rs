@@ -64,7 +64,12 @@ impl Host {
             evidence: DiskEvidence::default(),
         };
         let mut shard = Shard::new(options, MemoryStorage::default()).unwrap();
-        let call = HostCall::CreateReplica { volume: VOLUME, required_bytes: 0, is_learner: false };
+        let call = HostCall::CreateReplica {
+            volume: VOLUME,
+            required_bytes: 0,
+            is_learner: false,
+            image: None,
+        };
         let Reply::Replica(member) = call_shard(&mut shard, call) else { panic!("no replica") };
         let incarnation = Some(shard.get_incarnation());
         for peer in 0..20 {

@@ -1,10 +1,12 @@
 //! A volume's membership and epoch history, as its replicas hold them.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::{
-    BLOCK_SIZE, ConfigVersion, Epoch, EpochArchive, EpochHistory, LogIndex, NodeId, ReplicaId,
-    Slot, SnapshotState, VolumeId, VolumeLimits, WriterState,
+    BLOCK_SIZE, ConfigVersion, Epoch, EpochArchive, EpochHistory, Image, LogIndex, NodeId,
+    ReplicaId, Slot, SnapshotState, VolumeId, VolumeLimits, WriterState,
 };
 
 /// The number of voters that a volume has, and returns to after `qvol volume recover`.
@@ -121,6 +123,9 @@ pub struct VolumeConfig {
     pub last_command: Option<crate::CommandRecord>,
     #[serde(default, skip_serializing_if = "SnapshotState::is_initial")]
     pub snapshots: SnapshotState,
+    /// What a clone reads in the blocks of version 0. It never changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub image: Option<Arc<Image>>,
     /// The members whose host an operator chose. The rebalancer moves them only off a disk that fills.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pinned_replicas: Vec<ReplicaId>,

@@ -72,6 +72,11 @@ pub struct ImageStatus {
 }
 
 impl ImageStatus {
+    /// Whether this is a whole copy of `image`.
+    pub fn is_copy_of(&self, image: &Image) -> bool {
+        self.content == Some(image.content) && self.origin.get_id() == image.get_id()
+    }
+
     /// Returns the descriptor, if a clone can be placed on this copy.
     pub fn get_image(&self) -> Option<Image> {
         self.content.map(|content| Image { origin: self.origin.clone(), content })

@@ -75,6 +75,7 @@ pub enum Message {
         volume: VolumeId,
         token: u64,
         required_bytes: u64,
+        image: Option<std::sync::Arc<crate::Image>>,
     },
     ReplicaAllocated {
         volume: VolumeId,

@@ -261,6 +261,8 @@ pub struct ReplicaReport {
     pub resync_chunk_count: u32,
     /// The replica has data of an earlier release that it has not imported, compared or confirmed.
     pub is_importing: bool,
+    /// The volume is a clone, and the replica's disk has no whole, durable copy of its image.
+    pub lacks_image: bool,
     /// The config's last release of dead ranges, once the replica is durably complete through them
     /// and has durably purged them. Otherwise 0.
     pub purged_sequence: u64,

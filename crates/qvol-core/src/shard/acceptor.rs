@@ -598,6 +598,7 @@ impl Replica {
             is_importing: self.record.needs_import_comparison
                 || !self.record.unconfirmed_blocks.is_empty()
                 || disk.storage.get_import_progress(self.id).is_some(),
+            lacks_image: self.lacks_image(disk),
             purged_sequence: self.get_purged_sequence(disk),
         }
     }
@@ -623,7 +624,7 @@ impl Replica {
             if let Query::Changes { max_bytes, .. } = query { Some(max_bytes) } else { None };
         let snapshots = self.get_snapshot_state_version();
         let owner = QueryOwner::Peer { node, address, token, is_complete, scan_bytes, snapshots };
-        disk.start_query(context, self.id, self.get_weight(), query, owner);
+        self.start_read(context, disk, query, owner);
     }
 
     /// Asks the controller to repair those of `runs` for which `needs_repair` holds.

@@ -10,6 +10,7 @@ use super::{
     repair::scrub::Scrubber,
     replicas::Replicas,
     rollback::verdict::declare_copy_exact,
+    space::SpaceRequest,
 };
 use crate::{CallError, CallResult, Copies, HostCall, Member, Message, Reply, Storage};
 
@@ -93,8 +94,9 @@ fn run_call(
         | HostCall::CommandReplica(_) => {
             return Err(CallError::NotFound);
         }
-        HostCall::CreateReplica { volume, required_bytes, is_learner } => {
-            let result = replicas.create_replica(context, disk, volume, required_bytes, is_learner);
+        HostCall::CreateReplica { volume, required_bytes, is_learner, image } => {
+            let request = SpaceRequest { volume, required_bytes, is_learner, image };
+            let result = replicas.create_replica(context, disk, request);
             let (replica, node, slot) =
                 (result.map_err(CallError::Refused)?, context.id, context.slot);
             return Ok(Reply::Replica(Member { replica, node, slot }));

@@ -141,6 +141,7 @@ fn recover_replica(
     {
         let complete_index =
             (!replica.doubt.is_damaged()).then(|| replica.find_recoverable_index(disk, old));
+        config.image = own.image.clone();
         config.snapshots = old.snapshots.plan_recovery(&own.snapshots, complete_index);
     }
     config.min_write_voter_count = if hints.allows_single_copy { 1 } else { 2 };

@@ -8,6 +8,7 @@ use std::{
 };
 
 use super::{
+    clones::CloneRead,
     context::Context,
     images::Images,
     queues::read_queue::ReadQueue,
@@ -95,6 +96,7 @@ pub(super) enum QueryOwner {
         complete_index: LogIndex,
         snapshots: SnapshotStateVersion,
     },
+    Clone(Box<CloneRead>),
     Scrubber,
     Confirmer,
     Importer,
@@ -272,9 +274,9 @@ impl<S: Storage> Disk<S> {
         owner: QueryOwner,
     ) -> bool {
         let token = context.allocate_token();
-        let read = match owner {
+        let read = match *if let QueryOwner::Clone(read) = &owner { &read.owner } else { &owner } {
             QueryOwner::Peer { address, token, scan_bytes: None, .. } => {
-                Some((replica, address.epoch, token))
+                Some((address.replica, address.epoch, token))
             }
             _ => None,
         };

@@ -4,6 +4,7 @@ mod absence_checks;
 mod acceptor;
 mod actor;
 mod calls;
+mod clones;
 mod commands;
 mod context;
 mod disk;
@@ -325,7 +326,14 @@ impl<S: Storage> ReplicaSet<S> {
                 corrupt.map(|run| run.block_count).sum::<u64>();
         }
         self.disk.reads.finish_query(token, context.now);
-        match self.disk.queries.remove(&token) {
+        let (owner, result) = match self.disk.queries.remove(&token) {
+            Some(QueryOwner::Clone(read)) => match read.advance(context, &mut self.disk, result) {
+                Some((owner, result)) => (Some(owner), result),
+                None => return,
+            },
+            owner => (owner, result),
+        };
+        match owner {
             Some(QueryOwner::Peer { node, address, token, is_complete, scan_bytes, snapshots }) => {
                 self.needs_admission |= scan_bytes.is_some();
                 let replica =
@@ -398,7 +406,7 @@ impl<S: Storage> ReplicaSet<S> {
                 let Self { importer, disk, replicas, throttle, .. } = self;
                 importer.finish_query(context, disk, replicas, throttle, result)
             }
-            None => {}
+            Some(QueryOwner::Clone(_)) | None => {}
         }
     }
 }

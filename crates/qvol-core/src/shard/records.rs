@@ -11,8 +11,8 @@ use super::{
     tombstones::Tombstone,
 };
 use crate::{
-    CohortId, DiskHistory, DiskId, Epoch, LogIndex, Member, RecordKey, ReplicaCondition, ReplicaId,
-    ReplicaVersion, ResyncLimits, Storage, VolumeConfig, VolumeId, WalIdentity,
+    CohortId, DiskHistory, DiskId, Epoch, Image, LogIndex, Member, RecordKey, ReplicaCondition,
+    ReplicaId, ReplicaVersion, ResyncLimits, Storage, VolumeConfig, VolumeId, WalIdentity,
 };
 
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
@@ -55,6 +55,9 @@ pub(super) struct ReplicaRecord {
     /// The space that is kept for the replica until it is a voter.
     #[serde(default)]
     pub required_bytes: u64,
+    /// While the replica is pending, this keeps the image of its clone on the disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pending_image: Option<Arc<Image>>,
     /// Includes every block that was copied or found as corrupt, or is in an unreadable entry, until a scrub finds it intact.
     pub corrupt_blocks: RangeSet<u64>,
     /// Includes every block that was copied or found as [unconfirmed](crate::BlockRun::is_unconfirmed), and still is.
@@ -94,6 +97,7 @@ impl ReplicaRecord {
             resync_cursor: None,
             former_replicas: Vec::new(),
             required_bytes: 0,
+            pending_image: None,
             corrupt_blocks: RangeSet::new(),
             unconfirmed_blocks: RangeSet::new(),
             needs_import_comparison: false,
@@ -111,7 +115,12 @@ impl ReplicaRecord {
         former.extend(self.config.iter().flat_map(|old| old.list_replicas()));
         former.retain(|it| !config.list_replicas().any(|current| current == *it));
         former.drain(..former.len().saturating_sub(MAX_FORMER_COUNT));
-        self.config = Some(config);
+        (self.config, self.pending_image) = (Some(config), None);
+    }
+
+    /// Returns the image that the replica reads, or will read. Its disk must not free that.
+    pub fn get_image(&self) -> Option<&Arc<Image>> {
+        self.config.as_ref().map_or(&self.pending_image, |config| &config.image).as_ref()
     }
 }
 

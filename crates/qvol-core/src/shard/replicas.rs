@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::{
     acceptor::Replica, context::Context, disk::Disk, leases::LeaseState, records::ReplicaRecord,
-    tombstones::Tombstones,
+    space::SpaceRequest, tombstones::Tombstones,
 };
 use crate::{
     CallError, Endpoint, Location, Message, NodeId, RecordKey, ReplicaCondition, ReplicaId,
@@ -59,14 +59,18 @@ impl Replicas {
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        volume: VolumeId,
-        required_bytes: u64,
-        is_learner: bool,
+        request: SpaceRequest,
     ) -> Result<ReplicaId, String> {
         let host = context.get_host_name(context.id);
         let space = disk.storage.get_space();
-        let missing_bytes =
-            self.get_missing_bytes(context, disk, volume, required_bytes, is_learner);
+        let missing_bytes = self.get_missing_bytes(context, disk, &request);
+        let SpaceRequest { volume, required_bytes, is_learner, image } = request;
+        if let Some(image) = &image
+            && !is_learner
+            && disk.images.find_tree(image).is_none()
+        {
+            return Err(format!("host {host} has no whole copy of image {}", image.get_id()));
+        }
         if space.is_full || missing_bytes > 0 {
             return Err(format!(
                 "host {host} has too little disk space: {} bytes free, {} required with its reserve and other rebuilds",
@@ -84,6 +88,7 @@ impl Replicas {
         let cohort = disk.choose_cohort(context, self);
         let record = ReplicaRecord {
             required_bytes,
+            pending_image: image,
             ..ReplicaRecord::new(volume, &disk.record.history, cohort, None)
         };
         let replica = Replica::new(id, record, context.now);

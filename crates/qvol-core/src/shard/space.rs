@@ -1,12 +1,20 @@
 //! Keeps new replicas from filling the disk, which would fail the writes of all its volumes.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::{acceptor::Replica, context::Context, disk::Disk, replicas::Replicas};
-use crate::{ReplicaCondition, ReplicaId, Storage, VolumeConfig, VolumeId};
+use crate::{Image, ReplicaCondition, ReplicaId, Storage, VolumeConfig, VolumeId};
 
 /// A pending replica keeps its space for this long. Its controller needs at most 3 s.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a new replica needs of a disk. See [`crate::HostCall::CreateReplica`].
+pub(super) struct SpaceRequest {
+    pub volume: VolumeId,
+    pub required_bytes: u64,
+    pub is_learner: bool,
+    pub image: Option<Arc<Image>>,
+}
 
 impl Replica {
     /// Whether the replica takes no more data. A learner stops before the guests' writes would fail.
@@ -15,33 +23,39 @@ impl Replica {
         space.is_full || (self.is_learner() && space.free_bytes < space.get_copy_floor_bytes())
     }
 
-    fn get_uncopied_bytes(&self, context: &Context, disk: &Disk<impl Storage>) -> u64 {
+    fn has_reservation(&self, context: &Context) -> bool {
         let is_expected = self.record.config.is_none()
             && context.get_elapsed(self.lease.get_expiry()) < RESERVATION_TIMEOUT;
-        match self.is_intact() && (is_expected || self.is_learner()) {
-            true => {
-                self.record.required_bytes.saturating_sub(disk.storage.get_allocated_bytes(self.id))
-            }
-            false => 0,
-        }
+        self.is_intact() && (is_expected || self.is_learner())
     }
 }
 
 impl Replicas {
-    /// Returns how many more free bytes the disk needs for a replica of `volume` with `required_bytes`.
+    /// Returns how many more free bytes the disk needs for `request`.
     pub fn get_missing_bytes(
         &self,
         context: &Context,
         disk: &Disk<impl Storage>,
-        volume: VolumeId,
-        required_bytes: u64,
-        is_learner: bool,
+        request: &SpaceRequest,
     ) -> u64 {
         let space = disk.storage.get_space();
-        let others = self.values().filter(|replica| replica.record.volume != volume);
-        let needed = others.map(|replica| replica.get_uncopied_bytes(context, disk));
-        let needed = needed.chain([space.get_admission_floor_bytes(is_learner)]);
-        needed.fold(required_bytes, u64::saturating_add).saturating_sub(space.free_bytes)
+        let mut needed_bytes = space.get_admission_floor_bytes(request.is_learner);
+        let mut images = Vec::from_iter(&request.image);
+        for other in self.values().filter(|it| it.record.volume != request.volume) {
+            if other.has_reservation(context) {
+                let copied_bytes = disk.storage.get_allocated_bytes(other.id);
+                needed_bytes = needed_bytes
+                    .saturating_add(other.record.required_bytes.saturating_sub(copied_bytes));
+                images.extend(other.record.get_image());
+            }
+        }
+        // The clones of one image share its copy.
+        let missing = images.into_iter().filter(|image| disk.images.find_tree(image).is_none());
+        let image_bytes =
+            BTreeMap::from_iter(missing.map(|it| (it.get_id(), it.content.data_bytes)));
+        (image_bytes.into_values().chain([request.required_bytes]))
+            .fold(needed_bytes, u64::saturating_add)
+            .saturating_sub(space.free_bytes)
     }
 
     /// Whether the replica `id` holds no write that `config` lacks, and the deletion of the disk's
@@ -65,8 +79,9 @@ impl Replicas {
         };
         let replicas = self.values().filter(is_in_doubt);
         let releasable_bytes = replicas.map(|it| disk.storage.get_allocated_bytes(it.id)).sum();
-        let missing_bytes =
-            self.get_missing_bytes(context, disk, config.volume, required_bytes, true);
+        let (volume, image) = (config.volume, config.image.clone());
+        let request = SpaceRequest { volume, required_bytes, is_learner: true, image };
+        let missing_bytes = self.get_missing_bytes(context, disk, &request);
         (1..=releasable_bytes).contains(&missing_bytes)
             && self.get(&id).filter(is_in_doubt).is_some_and(is_dispensable)
     }

@@ -60,6 +60,7 @@ impl Fleet {
                     volume: get_id(volume),
                     required_bytes: 0,
                     is_learner: false,
+                    image: None,
                 },
             )
         }));

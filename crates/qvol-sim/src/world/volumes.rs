@@ -76,8 +76,12 @@ impl World {
     ) -> Vec<VolumeIndex> {
         let mut creations = Vec::new();
         for (volume, hosts) in &volumes {
-            let call =
-                HostCall::CreateReplica { volume: volume.id, required_bytes: 0, is_learner: false };
+            let call = HostCall::CreateReplica {
+                volume: volume.id,
+                required_bytes: 0,
+                is_learner: false,
+                image: None,
+            };
             let start_call = |host: &NodeIndex| {
                 self.start_call(*host, Call::Host(self.get_node_id(*host), call.clone()))
             };

@@ -282,8 +282,12 @@ fn create_replica_after_rollback(cluster: &mut Cluster, start_count: usize) -> R
         cluster.restart(D);
         cluster.run_for(from_millis(10));
     }
-    let call =
-        HostCall::CreateReplica { volume: VolumeId(1000), required_bytes: 0, is_learner: false };
+    let call = HostCall::CreateReplica {
+        volume: VolumeId(1000),
+        required_bytes: 0,
+        is_learner: false,
+        image: None,
+    };
     cluster.call_host(D, call).unwrap();
     connect_e_to_d(cluster);
     cluster.wait_for_match(witnessed);

@@ -184,6 +184,7 @@ fn a_delayed_create_does_not_revive_a_wiped_voter() {
             volume: first_config.volume,
             required_bytes: 0,
             is_learner: false,
+            image: None,
         };
         assert!(
             matches!(cluster.call_host(C, create), Ok(Reply::Replica(member)) if member.replica != old_replica)

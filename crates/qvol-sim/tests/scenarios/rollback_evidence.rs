@@ -454,8 +454,10 @@ fn a_check_by_one_fork_does_not_clear_the_evidence_against_another() {
 fn create_replica_in_new_start(cluster: &mut Cluster, volume: VolumeId) {
     cluster.restart(C);
     cluster.run_for(from_millis(20));
-    let reply = cluster
-        .call_host(C, HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false });
+    let reply = cluster.call_host(
+        C,
+        HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false, image: None },
+    );
     assert!(matches!(reply, Ok(Reply::Replica(_))), "{reply:?}");
 }
 
@@ -574,7 +576,12 @@ fn power_losses_just_after_a_start_cause_no_doubt() {
             let volume = VolumeId(1000 + index);
             cluster.cut_power(C);
             cluster.start_node(C);
-            let call = HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false };
+            let call = HostCall::CreateReplica {
+                volume,
+                required_bytes: 0,
+                is_learner: false,
+                image: None,
+            };
             cluster.start_call(C, Call::Host(member.node, call));
             cluster.run_for(Duration::from_micros(index % 50 * 40 * 10u64.pow(index as u32 / 50)));
             cluster.cut_power(C);

@@ -197,7 +197,12 @@ fn a_delayed_create_does_not_revive_a_forgotten_volume() {
         cluster
             .call_host(
                 host,
-                HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false },
+                HostCall::CreateReplica {
+                    volume,
+                    required_bytes: 0,
+                    is_learner: false,
+                    image: None,
+                },
             )
             .unwrap();
         let activate = HostCall::ActivateVolume(first_config.clone().into());

@@ -255,6 +255,7 @@ impl Membership {
         };
         let is_incoming_absent = group.find_follower(*incoming).is_none_or(|follower| {
             follower.is_lost()
+                || follower.lacks_image()
                 || self.absences.is_absent(context, follower, context.settings.failure_timeout * 2)
         });
         if self.is_aborting || is_incoming_absent || Self::lacks_retention_room(group, *incoming) {
@@ -589,6 +590,7 @@ impl Membership {
                     token: allocation.token,
                     slots: allocation.slots,
                     required_bytes,
+                    image: group.get_config().image.clone(),
                 },
             );
         }

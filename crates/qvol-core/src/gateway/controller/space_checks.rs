@@ -23,7 +23,7 @@ pub(super) enum SpaceVerdict {
     Admit,
     Wait,
     Refuse,
-    /// It zeroes only holes. An entry would take space for their versions, and change no byte.
+    /// It zeroes only holes, which in a clone are holes in its image too, or discarded. An entry would take space for their versions, and change no byte.
     Redundant,
     /// It needs an entry only for these blocks. The others that it zeroes are holes.
     AdmitPart {
@@ -298,9 +298,12 @@ impl Check {
     }
 }
 
-/// Whether the live layer of `follower` has every block that holds data.
+/// Whether the live layer of `follower` has every block that holds data. A snapshot or an image holds others.
 fn has_all_live_blocks(context: &Context, group: &Group, follower: &Follower) -> bool {
-    follower.has_all_writes(context) && group.get_config().snapshots.list_cuts().next().is_none()
+    let config = group.get_config();
+    follower.has_all_writes(context)
+        && config.image.is_none()
+        && config.snapshots.list_cuts().next().is_none()
 }
 
 /// Decides whether a quorum has space for a write. `poll` returns the answer of a reachable full member.

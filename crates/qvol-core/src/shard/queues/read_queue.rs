@@ -40,14 +40,16 @@ impl ReadQueue {
         storage: &impl Storage,
         now: Duration,
     ) -> bool {
+        // A read of an image counts for the clone that asks.
+        let guest_flow = Flow::Guest(read.map_or(replica, |(reader, ..)| reader));
         let (flow, weight, bytes) = match &query {
             Query::Blocks(blocks) | Query::BlocksAt { blocks, .. } => {
-                (Flow::Guest(replica), weight, (blocks.end - blocks.start) * crate::BLOCK_BYTES)
+                (guest_flow, weight, (blocks.end - blocks.start) * crate::BLOCK_BYTES)
             }
             Query::Extents(_)
             | Query::ExtentsAt { .. }
             | Query::LiveLayerExtents(_)
-            | Query::Differences { .. } => (Flow::Guest(replica), weight, crate::REQUEST_COST),
+            | Query::Differences { .. } => (guest_flow, weight, crate::REQUEST_COST),
             Query::Changes { max_bytes, .. } => {
                 (Flow::Background, Weight::default(), u64::from(*max_bytes))
             }

@@ -10,7 +10,7 @@ use crate::shard::{
     repair::confirmation::ConfirmationState,
 };
 use crate::{
-    BlockContent, BlockRun, Endpoint, LIVE_CUT, LogIndex, MAX_ENTRY_BLOCKS, Query, ReplicaAddress,
+    BlockRun, Endpoint, LIVE_CUT, LogIndex, MAX_ENTRY_BLOCKS, Query, ReplicaAddress,
     ReplicaCondition, ReplicaReply, ReplicaRequest, RetainedReplica, Storage, VolumeConfig,
     WalPosition, block::limit_range_count, flow::Backoff, is_overlapping, is_valid_range,
 };
@@ -84,7 +84,7 @@ impl Replica {
             let tail_runs = tail.map(BlockRun::from).collect();
             let owner = QueryOwner::Repair { node, address, token, config, tail_runs };
             let query = self.build_layer_query(disk, blocks, version);
-            disk.start_query(context, self.id, self.get_weight(), query, owner);
+            self.start_read(context, disk, query, owner);
         }
         None
     }
@@ -103,12 +103,12 @@ impl Replica {
         )
     }
 
-    /// Replaces each run that is not in the history of `config` with unwritten blocks, which lose any
-    /// merge. The commit index does not show them all: after damage, it can be below the blocks' versions.
+    /// Masks each run that is not in the history of `config`. The commit index does not show them all:
+    /// after damage, it can be below the blocks' versions.
     pub fn mask_diverged_runs(&self, config: &VolumeConfig, runs: &mut [BlockRun]) {
         let Some(own) = &self.record.config else { return };
         for run in runs.iter_mut().filter(|run| own.is_diverged_from(config, run.version)) {
-            (run.version, run.content) = (0, BlockContent::Zero);
+            run.mask();
         }
     }
 
@@ -185,6 +185,8 @@ pub(crate) fn overlay_runs(stored: &[BlockRun], tail_runs: &[BlockRun]) -> Vec<B
         .collect()
 }
 
+/// Leaves out those of a clone's image, which has its own repair.
 fn list_corrupt_blocks(runs: &[BlockRun]) -> impl Iterator<Item = Range<u64>> {
-    runs.iter().filter(|run| run.is_corrupt() && run.is_well_formed()).map(BlockRun::get_blocks)
+    let corrupt = runs.iter().filter(|run| run.is_corrupt() && run.version > 0);
+    corrupt.filter(|run| run.is_well_formed()).map(BlockRun::get_blocks)
 }

@@ -8,7 +8,7 @@ use super::{
     purpose::Purpose,
 };
 use crate::{
-    BlockContent, BlockRun, ChangeExtent, LogIndex, Member, Query, ReplicaRequest, VolumeConfig,
+    BlockRun, ChangeExtent, LogIndex, Member, Query, ReplicaRequest, VolumeConfig,
     context::Context,
     gateway::controller::replication::{Follower, Group},
 };
@@ -164,14 +164,14 @@ impl Read {
         }
     }
 
-    /// Makes the block `run` unwritten unless a member has its version. A replica without a vote may
+    /// Masks the block `run` unless a member has its version. A replica without a vote may
     /// hold a version that a revert has undone, and that the config has since forgotten.
-    fn mask_unknown_version(&self, run: BlockRun) -> BlockRun {
+    fn mask_unknown_version(&self, mut run: BlockRun) -> BlockRun {
         let mut copies = self.replies.iter().filter_map(|it| find_run(&it.runs, run.first_block));
-        match run.is_corrupt() || copies.any(|copy| copy.version == run.version) {
-            true => run,
-            false => BlockRun { version: 0, content: BlockContent::Zero, ..run },
+        if !run.is_corrupt() && !copies.any(|copy| copy.version == run.version) {
+            run.mask();
         }
+        run
     }
 
     /// Returns the outcome if the replies suffice, and then repairs the members that need it.
@@ -269,8 +269,8 @@ impl Read {
     fn send_repairs(&self, context: &mut Context, group: &Group, merged: &[BlockRun]) {
         for reply in &self.replies {
             let (mut repairs, mut has_defect) = (Vec::new(), false);
-            // Each run of `merged` is one block.
-            for run in merged.iter().filter(|run| !run.is_corrupt()) {
+            // Each run of `merged` is one block. A shard repairs its images by itself.
+            for run in merged.iter().filter(|run| !run.is_corrupt() && run.version > 0) {
                 let Some(stored) = find_run(&reply.runs, run.first_block) else { continue };
                 let stored = stored.slice(run.get_blocks());
                 let is_claimed = reply.is_complete && run.version <= self.commit_index;

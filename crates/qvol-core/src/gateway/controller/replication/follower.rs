@@ -103,7 +103,7 @@ impl Follower {
         self.get_state(context) == MemberState::Complete
     }
 
-    /// As [`Self::is_complete`], even if the member is full.
+    /// As [`Self::is_complete`], even if the member is full or lacks its image.
     pub fn has_all_writes(&self, context: &Context) -> bool {
         self.is_reachable(context) && !self.is_stale()
     }
@@ -189,6 +189,10 @@ impl Follower {
         self.report.is_some_and(|report| report.is_full)
     }
 
+    pub fn lacks_image(&self) -> bool {
+        self.report.is_some_and(|report| report.lacks_image)
+    }
+
     pub fn is_following(&self) -> bool {
         !self.is_lost && self.skipped_until.is_none()
     }
@@ -209,7 +213,7 @@ impl Follower {
             MemberState::Unreachable
         } else if self.is_full() {
             MemberState::Full
-        } else if self.is_stale() {
+        } else if self.is_stale() || self.lacks_image() {
             MemberState::Stale
         } else {
             MemberState::Complete

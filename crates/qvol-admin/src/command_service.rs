@@ -154,7 +154,7 @@ impl Service {
         let hosts = self.cluster.get_catalog().await?.hosts;
         let nodes = version.nodes.iter().map(|name| NodeId::from_name(name));
         let nodes = nodes.filter(|node| hosts.contains_key(node)).collect();
-        Ok(VolumeLocation { volume: version.id, nodes })
+        Ok(VolumeLocation::new(version.id, nodes))
     }
 
     async fn queue_delete(

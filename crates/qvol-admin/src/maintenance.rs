@@ -22,7 +22,11 @@ pub fn find_host(catalog: &CatalogCopy, name: &str) -> ApiResult<NodeId> {
 }
 
 fn select_hosts(catalog: &CatalogCopy, selection: &HostSelection) -> ApiResult<Vec<NodeId>> {
-    let named_nodes = selection.nodes.iter().map(|name| find_host(catalog, name));
+    // A host whose record is lost must stay removable for as long as a volume names it.
+    let named_nodes = selection.nodes.iter().map(|name| {
+        let node = NodeId::from_name(name);
+        catalog.find_generation(node).map_or_else(|| find_host(catalog, name), |_| Ok(node))
+    });
     let mut nodes = named_nodes.collect::<ApiResult<BTreeSet<NodeId>>>()?;
     if let Some(rack) = &selection.rack {
         let mut hosts = catalog.hosts.iter().filter(|(_, host)| host.rack == *rack).peekable();

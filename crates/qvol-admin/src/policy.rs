@@ -94,7 +94,7 @@ pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
     let is_catalog_current = service.cluster.is_catalog_current();
     let catalog = service.cluster.get_catalog().await?;
     let node = qvol_core::NodeId::from_name(&name);
-    if catalog.is_removed(node) {
+    if catalog.is_removed(node) && catalog.find_generation(node).is_none() {
         // An outdated catalog may lack the record with which the name has joined again.
         return is_catalog_current.then_some(()).ok_or_else(|| {
             ApiError::unavailable(format!(

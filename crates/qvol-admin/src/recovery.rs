@@ -320,7 +320,12 @@ impl Service {
     ) -> Option<AbandonmentPlan> {
         let volume_id = selector.id?;
         let plan = AbandonmentPlan { volume_id, copies: Vec::new(), lost_nodes: Vec::new() };
-        if survey.catalog.abandoned_volumes.get(&volume_id) == Some(&selector.name) {
+        if survey
+            .catalog
+            .abandoned_volumes
+            .get(&volume_id)
+            .is_some_and(|it| it.name == selector.name)
+        {
             return Some(plan);
         }
         let OperationReply::Intents(intents) = self.query_store(Operation::ListIntents).await?

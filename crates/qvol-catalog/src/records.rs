@@ -1,6 +1,9 @@
 //! The store's keys and their JSON values.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use qvol_core::{
     HostStatus, LogIndex, Member, NodeId, ReplicaCondition, VolumeConfig, VolumeId, VolumeLocation,
@@ -103,6 +106,9 @@ pub struct VolumeRecord {
     pub size_bytes: u64,
     /// The hosts of the voters, sorted.
     pub nodes: Vec<NodeId>,
+    /// See [`VolumeLocation::host_generations`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub host_generations: BTreeMap<NodeId, u32>,
     /// The epoch number and generation of the config that this was taken from. A later config
     /// with the same size and hosts causes no write.
     #[serde(rename = "stamp")]
@@ -122,11 +128,13 @@ pub struct VolumeRecord {
 
 impl From<&VolumeConfig> for VolumeRecord {
     fn from(config: &VolumeConfig) -> Self {
-        let voters = config.voters.iter().chain(&config.next_voters);
+        let voters = config.voters.iter().chain(&config.next_voters).copied();
+        let location = VolumeLocation::from_members(config.volume, voters);
         Self {
             volume: config.volume,
             size_bytes: config.size_bytes,
-            nodes: Vec::from_iter(voters.map(|voter| voter.node).collect::<BTreeSet<_>>()),
+            nodes: Vec::from_iter(BTreeSet::from_iter(location.nodes)),
+            host_generations: location.host_generations,
             version: (config.version.epoch.number, config.version.generation),
             recovered_from: config.recovered_from,
             name_owner: config.name_owner.clone(),
@@ -138,11 +146,13 @@ impl From<&VolumeConfig> for VolumeRecord {
 
 impl VolumeRecord {
     /// Returns the record of a volume that no host has reported. Its size is 0 until one does.
-    pub(crate) fn from_location(VolumeLocation { volume, nodes }: VolumeLocation) -> Self {
+    pub(crate) fn from_location(location: VolumeLocation) -> Self {
+        let VolumeLocation { volume, nodes, host_generations } = location;
         Self {
             volume,
             size_bytes: 0,
             nodes,
+            host_generations,
             version: (0, 0),
             recovered_from: None,
             name_owner: None,
@@ -171,14 +181,21 @@ impl VolumeRecord {
         self.volume == volume || self.duplicates.iter().any(|it| it.volume == volume)
     }
 
+    /// Returns the locations of this volume and its duplicates.
+    pub(crate) fn list_locations(&self) -> impl Iterator<Item = VolumeLocation> {
+        [self.get_location()].into_iter().chain(self.duplicates.iter().cloned())
+    }
+
     pub fn get_location(&self) -> VolumeLocation {
-        VolumeLocation { volume: self.volume, nodes: self.nodes.clone() }
+        let (nodes, host_generations) = (self.nodes.clone(), self.host_generations.clone());
+        VolumeLocation { volume: self.volume, nodes, host_generations }
     }
 
     /// Whether the two have the same volume, size, hosts and owner of their name.
     pub fn is_equivalent(&self, other: &Self) -> bool {
         (self.volume, self.size_bytes, &self.nodes, &self.name_owner)
             == (other.volume, other.size_bytes, &other.nodes, &other.name_owner)
+            && self.host_generations == other.host_generations
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BASE_FEATURE_LEVEL, ClusterPolicy, NodeId, VolumeConfig, VolumeId};
+use crate::{BASE_FEATURE_LEVEL, ClusterPolicy, Member, NodeId, VolumeConfig, VolumeId};
 
 /// A host as it describes itself. Peers pass on the record with the highest `version`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -65,15 +65,51 @@ impl VolumeId {
 pub struct VolumeLocation {
     pub volume: VolumeId,
     pub nodes: Vec<NodeId>,
+    /// The [`Member::host_generation`] on each of `nodes`, unless it is 0.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub host_generations: BTreeMap<NodeId, u32>,
+}
+
+impl VolumeLocation {
+    /// Returns a location that says nothing about generations.
+    pub fn new(volume: VolumeId, nodes: Vec<NodeId>) -> Self {
+        Self { volume, nodes, host_generations: BTreeMap::new() }
+    }
+
+    pub fn from_members(volume: VolumeId, members: impl IntoIterator<Item = Member>) -> Self {
+        let mut location = Self::new(volume, Vec::new());
+        for Member { node, host_generation, .. } in members {
+            location.nodes.push(node);
+            if host_generation > location.get_generation(node) {
+                location.host_generations.insert(node, host_generation);
+            }
+        }
+        location
+    }
+
+    fn get_generation(&self, node: NodeId) -> u32 {
+        self.host_generations.get(&node).copied().unwrap_or(0)
+    }
+
+    /// Returns those of `nodes` whose replica no removal in `policy` has ended.
+    pub fn list_unremoved_nodes(&self, policy: &ClusterPolicy) -> impl Iterator<Item = NodeId> {
+        let nodes = self.nodes.iter().copied();
+        nodes.filter(|node| !policy.is_banned(*node, self.get_generation(*node)))
+    }
 }
 
 impl From<&VolumeConfig> for VolumeLocation {
     fn from(config: &VolumeConfig) -> Self {
-        Self {
-            volume: config.volume,
-            nodes: config.get_members().map(|member| member.node).collect(),
-        }
+        Self::from_members(config.volume, config.get_members())
     }
+}
+
+/// A volume that was deleted without a majority.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AbandonedVolume {
+    /// Stays reserved until the volume has no replica left.
+    pub name: String,
+    pub location: VolumeLocation,
 }
 
 /// A lookup's request to read a name from the store.
@@ -104,9 +140,8 @@ pub struct CatalogCopy {
     /// By name, the other volumes that have it. Empty unless the store lost that name, or a release
     /// before 0.3.0 reused it.
     pub duplicates: Arc<BTreeMap<String, Vec<VolumeLocation>>>,
-    /// The name that is reserved for each volume that was deleted without a majority. These are not
-    /// in `volumes`.
-    pub abandoned_volumes: Arc<BTreeMap<VolumeId, String>>,
+    /// These are not in `volumes`.
+    pub abandoned_volumes: Arc<BTreeMap<VolumeId, AbandonedVolume>>,
     /// The store's history number, and the revision of its last catalog change, when this was read.
     /// A store with a lower pair was restored, even if no node ran at the time.
     #[serde(default)]
@@ -114,9 +149,22 @@ pub struct CatalogCopy {
 }
 
 impl CatalogCopy {
-    /// Whether the host was removed, and its name has not joined again.
+    /// Whether the host was removed, and this copy has no record of a later generation. That is no
+    /// evidence about a replica: see [`VolumeLocation::list_unremoved_nodes`].
     pub fn is_removed(&self, node: NodeId) -> bool {
         self.policy.is_banned(node, self.hosts.get(&node).map_or(0, |host| host.generation))
+    }
+
+    /// Returns the generation that a removal of `node` must ban: that of its record, or else of a
+    /// replica that no removal has ended.
+    pub fn find_generation(&self, node: NodeId) -> Option<u32> {
+        self.hosts.get(&node).map(|host| host.generation).or_else(|| {
+            let abandoned = self.abandoned_volumes.values().map(|it| &it.location);
+            (self.volumes.values().chain(self.duplicates.values().flatten()).chain(abandoned))
+                .filter(|it| it.list_unremoved_nodes(&self.policy).any(|other| other == node))
+                .map(|it| it.get_generation(node))
+                .max()
+        })
     }
 
     /// Returns the highest feature level that every host implements.

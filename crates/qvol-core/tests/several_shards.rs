@@ -46,6 +46,7 @@ impl Host {
             let options = ShardOptions {
                 node: gateway.get_id(),
                 slot,
+                host_generation: 0,
                 settings: Settings::default(),
                 seed: slot.0.into(),
                 start_time: Duration::ZERO,
@@ -193,7 +194,10 @@ fn a_call_to_the_whole_host_succeeds_only_once_every_shard_has_stored_it() {
 #[test]
 fn a_member_that_was_stored_without_a_slot_is_in_the_first() {
     let member: Member = serde_json::from_str(r#"{"replica": "01", "node": "02"}"#).unwrap();
-    assert_eq!(member, Member { replica: ReplicaId(1), node: NodeId(2), slot: Slot(0) });
+    assert_eq!(
+        member,
+        Member { replica: ReplicaId(1), node: NodeId(2), slot: Slot(0), host_generation: 0 }
+    );
 }
 
 /// Returns a disk with `replica_count` pending replicas, and `tombstone_count` tombstones after their ids.
@@ -266,7 +270,7 @@ fn a_peer_gets_the_volumes_only_of_a_catalog_that_fits_a_message() {
         let create_entry = |index: u64| {
             // A replacement in progress lists four hosts.
             let nodes = Vec::from_iter((0..4).map(|node| NodeId(u64::MAX - node)));
-            let location = VolumeLocation { volume: VolumeId(u64::MAX - index), nodes };
+            let location = VolumeLocation::new(VolumeId(u64::MAX - index), nodes);
             (format!("{index:0MAX_NAME_LENGTH$}"), location)
         };
         let volumes = BTreeMap::from_iter((0..volume_count).map(create_entry)).into();

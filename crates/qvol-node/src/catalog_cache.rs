@@ -142,7 +142,7 @@ mod tests {
     use super::*;
 
     fn build_catalog(name: &str) -> CatalogCopy {
-        let location = VolumeLocation { volume: VolumeId(7), nodes: vec![NodeId(1), NodeId(2)] };
+        let location = VolumeLocation::new(VolumeId(7), vec![NodeId(1), NodeId(2)]);
         CatalogCopy { volumes: Arc::new([(name.into(), location)].into()), ..<_>::default() }
     }
 

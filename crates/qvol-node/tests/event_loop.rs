@@ -82,7 +82,7 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
 #[test]
 fn catalog_survives_a_restart() {
     let directory = create_directory();
-    let location = VolumeLocation { volume: VolumeId(7), nodes: vec![NodeId(1)] };
+    let location = VolumeLocation::new(VolumeId(7), vec![NodeId(1)]);
     let volumes = Arc::new([("disk".into(), location)].into());
     let catalog = CatalogCopy { volumes, ..CatalogCopy::default() };
     for (call, expected) in [

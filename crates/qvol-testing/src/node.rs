@@ -39,6 +39,7 @@ impl<S: Storage> Node<S> {
         let shard_options = ShardOptions {
             node,
             slot,
+            host_generation: role.get_generation(),
             settings: settings.clone(),
             seed: !seed,
             start_time,

@@ -235,7 +235,15 @@ impl Fleet {
                 policy: Arc::new(self.policy.clone()),
                 volumes: Arc::new(self.volumes.clone()),
                 duplicates: Arc::new(self.duplicates.clone()),
-                abandoned_volumes: Arc::new(self.abandoned_volumes.clone()),
+                abandoned_volumes: Arc::new(
+                    self.abandoned_volumes
+                        .iter()
+                        .map(|(&volume, name)| {
+                            let location = VolumeLocation::new(volume, Vec::new());
+                            (volume, qvol_core::AbandonedVolume { name: name.clone(), location })
+                        })
+                        .collect(),
+                ),
                 ..CatalogCopy::default()
             })),
             _ => Some(Reply::Done),

@@ -84,7 +84,7 @@ fn intact_copy_that_is_as_new_as_every_other_needs_no_choice() {
 
 #[test]
 fn recovery_needs_the_id_if_another_catalog_disagrees() {
-    let other_volume = VolumeLocation { volume: VolumeId(7), nodes: Vec::new() };
+    let other_volume = VolumeLocation::new(VolumeId(7), Vec::new());
     for listing in [StoredName::Absent, StoredName::Present(other_volume)] {
         let mut fleet = build_fleet_without_majority();
         let id = fleet.volumes["vm"].volume;

@@ -1,23 +1,24 @@
 //! Reserves the name of a volume that was deleted without a majority, since its hosts may return and
 //! serve it. Only its own quorum, or evidence that it has no replica left, frees that name.
 
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use futures::future::join_all;
-use qvol_core::{VolumeId, VolumeLocation};
+use qvol_core::VolumeLocation;
 
 use super::{context::Context, deletion::write_tombstone, io::Failure};
 use crate::{
     Guard, IntentError, OperationReply, OperationResult, StoreError, Transaction, records::*,
 };
 
-/// Flags the record of `name`, or writes a flagged one, and ends a create or delete of `volume` that
-/// waits. The record of another volume stays as it is.
+/// Flags the record of `name`, or writes a flagged one from `location`, and ends a create or delete of
+/// that volume that waits. The record of another volume stays as it is.
 pub(super) async fn abandon_volume(
     context: &Rc<Context>,
     name: &str,
-    volume: VolumeId,
+    mut location: VolumeLocation,
 ) -> Result<(), StoreError> {
+    let volume = location.volume;
     let (key, create_key) = (get_volume_key(name), get_create_key(name));
     let (tombstone_key, delete_key) = (get_tombstone_key(volume), get_delete_key(volume));
     let (_, [entry, tombstone, create, delete]) =
@@ -27,19 +28,18 @@ pub(super) async fn abandon_volume(
     }
     let mut writes = Vec::from_iter(delete.map(|_| (delete_key, None)));
     let mut guards = vec![Guard::Equals(tombstone_key, tombstone.and_then(|it| it.value))];
-    let mut nodes = Vec::new();
     if let Some(create) = create
         && let Some(Intent {
             action: Action::Create { placement: Some((id, members)), .. }, ..
         }) = decode(&create)
         && id == volume
     {
-        nodes.extend(members.iter().map(|member| member.node));
+        location = VolumeLocation::from_members(volume, members);
         guards.push(Guard::Equals(create.key, create.value));
         writes.push((create_key, None));
     }
     let record = entry.as_ref().and_then(decode);
-    let record = record.unwrap_or(VolumeRecord::from_location(VolumeLocation { volume, nodes }));
+    let record = record.unwrap_or(VolumeRecord::from_location(location));
     if record.volume == volume && !record.is_abandoned {
         writes.push((key.clone(), Some(encode(&VolumeRecord { is_abandoned: true, ..record }))));
     }
@@ -52,8 +52,8 @@ pub(super) async fn abandon_volume(
 
 /// Reserves again each name that this node's cache reserves, in case the store was wiped or restored.
 pub(super) async fn restore_abandonments(context: &Rc<Context>) -> Result<(), Failure> {
-    for (volume, name) in context.io.get_local_catalog().await?.abandoned_volumes.iter() {
-        abandon_volume(context, name, *volume).await?;
+    for volume in context.io.get_local_catalog().await?.abandoned_volumes.values() {
+        abandon_volume(context, &volume.name, volume.location.clone()).await?;
     }
     Ok(())
 }
@@ -64,7 +64,7 @@ pub(super) async fn release_name(
     name: &str,
     record: &VolumeRecord,
 ) -> Result<OperationResult, Failure> {
-    if !is_gone(context, &record.get_location()).await? {
+    if !is_gone(context, name, &record.get_location()).await? {
         return Ok(Err(IntentError::Refused(format!(
             "the name {name} stays reserved for volume {}, because a host has a replica of it or \
              does not answer: see `qvol status`",
@@ -79,6 +79,7 @@ pub(super) async fn release_name(
 /// missed its moves, and a recovery that left a single voter.
 pub(super) async fn is_gone(
     context: &Rc<Context>,
+    name: &str,
     location: &VolumeLocation,
 ) -> Result<bool, Failure> {
     let ask_host = async |node| {
@@ -87,12 +88,18 @@ pub(super) async fn is_gone(
     };
     // The known hosts first: a waiting delete repeats this, and they usually decide it.
     context.surveyor.survey_hosts(Duration::from_secs(10)).await?;
-    let mut nodes = location.nodes.clone();
-    nodes.extend(context.surveyor.state.borrow().volumes.list_nodes(location.volume));
-    // A removed name may have joined again since the last poll.
     context.syncer.refresh().await?;
+    let stored = context.io.get_entry(&get_volume_key(name)).await?;
+    let stored = stored.as_ref().and_then(decode::<VolumeRecord>);
     let catalog = context.io.get_local_catalog().await?;
-    nodes.retain(|node| !catalog.is_removed(*node));
+    // Each of these may have a host, or a generation of one, that the others and the host table lack.
+    let mut locations = vec![location.clone()];
+    locations.extend(context.surveyor.state.borrow().volumes.find_location(name, location.volume));
+    locations.extend(stored.iter().flat_map(VolumeRecord::list_locations));
+    locations.retain(|it| it.volume == location.volume);
+    let nodes = BTreeSet::from_iter(
+        locations.iter().flat_map(|it| it.list_unremoved_nodes(&catalog.policy)),
+    );
     if join_all(nodes.into_iter().map(ask_host)).await.iter().any(|it| *it != Some(false)) {
         return Ok(false);
     }

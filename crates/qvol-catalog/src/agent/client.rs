@@ -83,7 +83,8 @@ pub(super) async fn run_operation(
             request.run_intent(Action::Delete { name, location, last_index, tail }).await?
         }
         Operation::AbandonVolume { name, volume } => {
-            let abandon = async || Ok(abandon_volume(context, &name, volume).await?);
+            let location = VolumeLocation::new(volume, Vec::new());
+            let abandon = async || Ok(abandon_volume(context, &name, location.clone()).await?);
             request.retry_or_explain(abandon).await.map_err(IntentError::UnknownOutcome)?;
             OperationReply::Done
         }
@@ -104,14 +105,17 @@ pub(super) async fn run_operation(
         Operation::CancelDrain(host) => return request.set_draining(host, false).await,
         Operation::RemoveHost { name, removal_count } => {
             let catalog = request.retry(async || Ok(io.get_local_catalog().await?)).await?;
-            let host = catalog.hosts.get(&NodeId::from_name(&name)).ok_or_else(|| {
-                IntentError::NotFound(format!("host {name} is unknown: see `qvol host list`"))
-            })?;
+            let generation =
+                catalog.find_generation(NodeId::from_name(&name)).ok_or_else(|| {
+                    IntentError::NotFound(format!("host {name} is unknown: see `qvol host list`"))
+                })?;
             let writes =
                 [HOST_PREFIX, STATUS_PREFIX].map(|prefix| (format!("{prefix}{name}"), None));
             let transaction = Transaction { guards: Vec::new(), writes: writes.into() };
             request
-                .change_policy(transaction, |policy, _, _| remove_host(policy, host, removal_count))
+                .change_policy(transaction, |policy, _, _| {
+                    remove_host(policy, &name, generation, removal_count)
+                })
                 .await?
         }
         Operation::RevokeCertificate(serial) => {
@@ -378,7 +382,7 @@ impl Request<'_> {
 
     async fn explain_existing_name(&self, name: &str) -> IntentError {
         let catalog = self.context.io.get_local_catalog().await.unwrap_or_default();
-        let reserved = catalog.abandoned_volumes.iter().find(|(_, other)| *other == name);
+        let reserved = catalog.abandoned_volumes.iter().find(|(_, other)| other.name == name);
         reserved.map_or_else(|| build_exists_error(name), |(id, _)| build_reserved_error(name, *id))
     }
 

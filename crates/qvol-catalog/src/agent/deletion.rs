@@ -62,7 +62,7 @@ pub(super) async fn run_queued_delete(
             return remove_intent(context, intent, Err(error)).await;
         }
         Ok(_) => return Err(Failure::Cluster("the volume's config has just changed".into())),
-        Err(_) if is_gone(context, location).await? => {}
+        Err(_) if is_gone(context, name, location).await? => {}
         Err(error) => return Err(build_call_failure(&error)),
     }
     let transaction = plan_tombstone(context, location.volume, name).await?;

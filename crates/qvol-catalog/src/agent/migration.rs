@@ -36,7 +36,7 @@ struct LegacyEntry {
 
 fn parse_abandonment(entry: Entry, prefix: &str, name: String) -> Option<LegacyEntry> {
     let volume: VolumeId = entry.key[prefix.len()..].parse().ok()?;
-    let locations = vec![VolumeLocation { volume, nodes: Vec::new() }];
+    let locations = vec![VolumeLocation::new(volume, Vec::new())];
     Some(LegacyEntry { entry, name, locations, is_abandoned: true })
 }
 

@@ -3,7 +3,7 @@
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use qvol_core::{BASE_FEATURE_LEVEL, CatalogCopy, ClusterPolicy, HostCall, HostInfo};
+use qvol_core::{BASE_FEATURE_LEVEL, CatalogCopy, ClusterPolicy, HostCall, NodeId};
 
 use super::{context::Context, io::Failure};
 use crate::{Guard, IntentError, Transaction, records::*};
@@ -42,17 +42,17 @@ pub(super) async fn update_policy(
 /// Two removals that were each checked without the other could together take a majority.
 pub(super) fn remove_host(
     policy: &mut ClusterPolicy,
-    host: &HostInfo,
+    name: &str,
+    generation: u32,
     removal_count: u64,
 ) -> Result<(), IntentError> {
-    if policy.count_removals() != removal_count && !policy.is_banned(host.get_id(), host.generation)
-    {
+    let node = NodeId::from_name(name);
+    if policy.count_removals() != removal_count && !policy.is_banned(node, generation) {
         return Err(IntentError::Refused(format!(
-            "another host was removed during the check of host {}: retry",
-            host.name
+            "another host was removed during the check of host {name}: retry"
         )));
     }
-    policy.ban_host(host.get_id(), host.generation);
+    policy.ban_host(node, generation);
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::lock::Mutex;
-use qvol_core::{Call, CatalogCopy, ClusterPolicy, HostInfo, NodeId};
+use qvol_core::{AbandonedVolume, Call, CatalogCopy, ClusterPolicy, HostInfo, NodeId};
 
 use super::{
     io::{CALL_TIMEOUT, Failure, Io},
@@ -122,7 +122,8 @@ fn apply_entry<'a>(catalog: &mut CatalogCopy, entry: &'a Entry) -> Option<&'a st
     remove_name(catalog, name);
     if let Some(record) = decode::<VolumeRecord>(entry) {
         if record.is_abandoned {
-            Arc::make_mut(&mut catalog.abandoned_volumes).insert(record.volume, name.into());
+            let volume = AbandonedVolume { name: name.into(), location: record.get_location() };
+            Arc::make_mut(&mut catalog.abandoned_volumes).insert(record.volume, volume);
         } else {
             Arc::make_mut(&mut catalog.volumes).insert(name.into(), record.get_location());
         }
@@ -136,7 +137,7 @@ fn apply_entry<'a>(catalog: &mut CatalogCopy, entry: &'a Entry) -> Option<&'a st
 fn remove_name(catalog: &mut CatalogCopy, name: &str) {
     Arc::make_mut(&mut catalog.duplicates).remove(name);
     if Arc::make_mut(&mut catalog.volumes).remove(name).is_none() {
-        Arc::make_mut(&mut catalog.abandoned_volumes).retain(|_, other| other != name);
+        Arc::make_mut(&mut catalog.abandoned_volumes).retain(|_, other| other.name != name);
     }
 }
 
@@ -410,11 +411,14 @@ impl Syncer {
             apply_entry(&mut catalog, &entry);
         };
         self.io.list_entries(CATALOG_PREFIX, PAGE_SIZE, visit).await?;
-        let reserved_names = BTreeSet::from_iter(catalog.abandoned_volumes.values().cloned());
+        let reserved_names =
+            BTreeSet::from_iter(catalog.abandoned_volumes.values().map(|it| it.name.clone()));
         let listed = cached.volumes.iter().map(|(name, location)| (&location.volume, name));
-        let missing = listed.chain(cached.abandoned_volumes.iter()).filter(|(_, name)| {
-            !catalog.volumes.contains_key(*name) && !reserved_names.contains(*name)
-        });
+        let missing = listed
+            .chain(cached.abandoned_volumes.iter().map(|(volume, it)| (volume, &it.name)))
+            .filter(|(_, name)| {
+                !catalog.volumes.contains_key(*name) && !reserved_names.contains(*name)
+            });
         let mut missing: BTreeMap<_, _> =
             missing.map(|it| (get_tombstone_key(*it.0), it)).collect();
         for keys in Vec::from_iter(missing.keys().cloned()).chunks(MAX_OPERATION_COUNT) {
@@ -428,7 +432,8 @@ impl Syncer {
                     _ = Arc::make_mut(&mut catalog.volumes).insert(name.clone(), it.clone())
                 }
                 None => {
-                    _ = Arc::make_mut(&mut catalog.abandoned_volumes).insert(*volume, name.clone())
+                    let abandoned = cached.abandoned_volumes[volume].clone();
+                    Arc::make_mut(&mut catalog.abandoned_volumes).insert(*volume, abandoned);
                 }
             }
         }

@@ -37,7 +37,7 @@ pub(super) async fn resize_volume(
         Err(_) if is_deleted_or_abandoned(context, name, location.volume).await? => {
             build_not_found_error(name)
         }
-        Err(_) if is_forgotten(context, location).await? => build_not_found_error(name),
+        Err(_) if is_forgotten(context, name, location).await? => build_not_found_error(name),
         Err(error) => return Err(build_call_failure(&error)),
     };
     remove_intent(context, intent, Err(error)).await
@@ -81,7 +81,11 @@ pub(super) fn build_call_failure(error: &CallError) -> Failure {
 }
 
 /// A restored store can hold the intent of a volume whose deletion nobody remembers.
-async fn is_forgotten(context: &Rc<Context>, location: &VolumeLocation) -> Result<bool, Failure> {
-    Ok(is_gone(context, location).await?
+async fn is_forgotten(
+    context: &Rc<Context>,
+    name: &str,
+    location: &VolumeLocation,
+) -> Result<bool, Failure> {
+    Ok(is_gone(context, name, location).await?
         && context.surveyor.state.borrow().may_have_forgotten_deletions)
 }

@@ -85,9 +85,12 @@ impl VolumeIndex {
         held.map(VolumeRecord::get_location).collect()
     }
 
-    pub fn list_nodes(&self, volume: VolumeId) -> Vec<NodeId> {
-        let record = self.by_name.values().flatten().find(|record| record.volume == volume);
-        record.map(|record| record.nodes.clone()).unwrap_or_default()
+    pub fn find_location(&self, name: &str, volume: VolumeId) -> Option<VolumeLocation> {
+        self.by_name
+            .get(name)?
+            .iter()
+            .find(|it| it.volume == volume)
+            .map(VolumeRecord::get_location)
     }
 
     pub fn insert_if_absent(&mut self, name: &str, record: VolumeRecord) {

@@ -57,6 +57,8 @@ enum Input {
 pub struct Host {
     /// The host announces this from its next start on.
     pub feature_level: u32,
+    /// That of the host's certificate, from its next start on.
+    pub generation: u32,
     process: Option<Process>,
     /// The disk of a stopped host.
     pub disk: (MemoryStorage, CatalogCopy),
@@ -132,7 +134,8 @@ impl Cluster {
 
     fn build_info(&self, index: usize) -> HostInfo {
         let host = HostInfo::new(get_host_name(index), format!("rack{}", index % self.rack_count));
-        HostInfo { feature_level: self.hosts[index].feature_level, ..host }
+        let Host { feature_level, generation, .. } = self.hosts[index];
+        HostInfo { feature_level, generation, ..host }
     }
 
     pub fn start_host(&mut self, index: usize) {

@@ -1,8 +1,13 @@
 //! Removals, revocations and the cluster's version.
 
-use qvol_catalog::*;
+use std::sync::Arc;
+
+use qvol_catalog::{records::HOST_PREFIX, *};
+use qvol_core::VolumeLocation;
 
 use crate::{CONVERGENCE_TIME, cluster::*};
+
+const REJOINED_HOSTS: [usize; 3] = [3, 4, 5];
 
 fn remove_host(cluster: &mut Cluster, index: usize, removal_count: u64) -> OperationResult {
     cluster.run_operation(0, Operation::RemoveHost { name: get_host_name(index), removal_count })
@@ -28,6 +33,63 @@ fn no_backup_wipe_or_gossip_undoes_a_removal_or_a_revocation() {
             assert!(catalog.policy.revoked_serials.contains("abc"), "host {index}");
         }
     }
+}
+
+/// Creates `disk` on hosts that were removed and have joined again, and stops them. The store and
+/// the other hosts then lose their records.
+fn hide_volume_on_rejoined_hosts() -> (Cluster, VolumeLocation) {
+    let mut cluster = Cluster::new(6);
+    for (removal_count, index) in (0..).zip(REJOINED_HOSTS) {
+        cluster.wipe_host(index);
+        remove_host(&mut cluster, index, removal_count).unwrap();
+        cluster.hosts[index].generation = 1;
+        cluster.start_host(index);
+    }
+    cluster.run_for(CONVERGENCE_TIME);
+    let location = cluster.create_volume(0, "disk", &REJOINED_HOSTS).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.kill_hosts(0..6);
+    for rejoined in REJOINED_HOSTS {
+        cluster.write_store(vec![(format!("{HOST_PREFIX}{}", get_host_name(rejoined)), None)]);
+        for host in &mut cluster.hosts[..3] {
+            Arc::make_mut(&mut host.disk.1.hosts).remove(&get_node_id(rejoined));
+        }
+    }
+    cluster.start_hosts(0..3);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(cluster.get_catalog(0).hosts.len(), 3);
+    (cluster, location)
+}
+
+#[test]
+fn name_of_a_volume_on_unknown_rejoined_hosts_stays_reserved_until_they_are_removed_again() {
+    for is_store_wiped in [false, true] {
+        let (mut cluster, location) = hide_volume_on_rejoined_hosts();
+        cluster.abandon_volume(0, location.volume);
+        cluster.run_for(CONVERGENCE_TIME);
+        if is_store_wiped {
+            cluster.store = MemoryStore::default();
+            cluster.run_for(CONVERGENCE_TIME);
+        }
+        for (removal_count, index) in (3..).zip(REJOINED_HOSTS) {
+            let result = cluster.run_operation(0, Operation::CancelCreate("disk".into()));
+            assert!(matches!(result, Err(IntentError::Refused(_))), "{result:?}");
+            remove_host(&mut cluster, index, removal_count).unwrap();
+        }
+        cluster.run_operation(0, Operation::CancelCreate("disk".into())).unwrap();
+    }
+}
+
+#[test]
+fn queued_delete_waits_for_unknown_rejoined_hosts() {
+    let (mut cluster, mut location) = hide_volume_on_rejoined_hosts();
+    // The admin API leaves out the hosts that its node does not know.
+    location.nodes.clear();
+    let delete =
+        Operation::QueueDelete { name: "disk".into(), location, last_index: 0, tail: None };
+    let result = cluster.run_operation(0, delete);
+    assert!(matches!(result, Err(IntentError::Pending(_))), "{result:?}");
+    assert!(cluster.list_volumes().contains_key("disk"));
 }
 
 #[test]

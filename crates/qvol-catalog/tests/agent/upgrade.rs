@@ -95,7 +95,7 @@ fn name_that_an_earlier_release_freed_without_a_majority_is_reserved() {
         assert!(cluster.create_volume(0, "disk", &[]).is_err());
         cluster.run_for(CONVERGENCE_TIME);
         assert_store_is_migrated(&cluster);
-        assert_eq!(cluster.get_catalog(4).abandoned_volumes[&volume], "disk");
+        assert_eq!(cluster.get_catalog(4).abandoned_volumes[&volume].name, "disk");
         cluster.assert_name_is_taken(0);
         cluster.start_host(1);
         cluster.run_for(CONVERGENCE_TIME);

@@ -131,7 +131,7 @@ impl Gateway {
         Some(SearchResult {
             name: known.config.name.clone(),
             hosts: nodes.iter().filter_map(|node| hosts.get(node)).cloned().collect(),
-            location: VolumeLocation { volume, nodes: nodes.into_iter().collect() },
+            location: VolumeLocation::new(volume, nodes.into_iter().collect()),
         })
     }
 

@@ -150,7 +150,7 @@ impl Gateway {
         {
             controller.handle_reply(
                 context,
-                Member { replica: address.replica, node: from, slot },
+                Member { slot, ..Member::new(address.replica, from) },
                 reply,
             );
             self.dirty_controllers.insert(volume);

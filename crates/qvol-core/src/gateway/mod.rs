@@ -65,6 +65,14 @@ impl Role {
             Self::Frontend { id, .. } => *id,
         }
     }
+
+    /// Returns the [`HostInfo::generation`] of a host, and otherwise 0.
+    pub fn get_generation(&self) -> u32 {
+        match self {
+            Self::Host(host) => host.generation,
+            Self::Frontend { .. } => 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

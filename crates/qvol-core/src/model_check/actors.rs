@@ -58,6 +58,7 @@ impl Host {
         let options = ShardOptions {
             node: NodeId(node),
             slot: Slot::default(),
+            host_generation: 0,
             settings: create_settings(),
             seed: node,
             start_time: Default::default(),

@@ -1,6 +1,10 @@
 //! A volume's membership and epoch history, as its replicas hold them.
 
-use std::sync::Arc;
+use std::{
+    cmp::Ordering,
+    hash::{Hash, Hasher},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
@@ -38,18 +42,52 @@ pub fn validate_size(size_bytes: u64) -> Result<(), String> {
     })
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// Comparisons ignore `host_generation`, which `replica` determines and a reply's address lacks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Member {
     pub replica: ReplicaId,
     pub node: NodeId,
     #[serde(default)]
     pub slot: Slot,
+    /// The [`crate::HostInfo::generation`] that created the replica. Only its removal ends the replica.
+    #[serde(default)]
+    pub host_generation: u32,
 }
 
 impl Member {
     /// Returns a member in the first slot of `node`.
     pub fn new(replica: ReplicaId, node: NodeId) -> Self {
-        Self { replica, node, slot: Slot::default() }
+        Self { replica, node, slot: Slot::default(), host_generation: 0 }
+    }
+
+    fn get_address(&self) -> (ReplicaId, NodeId, Slot) {
+        (self.replica, self.node, self.slot)
+    }
+}
+
+impl PartialEq for Member {
+    fn eq(&self, other: &Self) -> bool {
+        self.get_address() == other.get_address()
+    }
+}
+
+impl Eq for Member {}
+
+impl PartialOrd for Member {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Member {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get_address().cmp(&other.get_address())
+    }
+}
+
+impl Hash for Member {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.get_address().hash(state);
     }
 }
 

@@ -11,7 +11,7 @@ use super::{
     replicas::Replicas,
 };
 use crate::{
-    DiskMode, Endpoint, Member, Message, Part, ReplicaId, Storage, VolumeId,
+    DiskMode, Endpoint, Member, Message, ReplicaId, Storage, VolumeId,
     flow::Backoff,
     timing::{HOUSEKEEPING_INTERVAL, MAX_ABSENCE_CHECK_INTERVAL},
 };
@@ -56,20 +56,15 @@ impl AbsenceChecks {
         self.cursor = tombstones.next().map(|(volume, _)| volume);
         self.next_pass_at = context.now + HOUSEKEEPING_INTERVAL;
 
-        let mut questions: BTreeMap<Endpoint, Vec<_>> = BTreeMap::new();
+        let (mut questions, mut removed) = (BTreeMap::<Endpoint, Vec<_>>::new(), BTreeMap::new());
         for (volume, members) in awaited {
             for member in members {
-                questions.entry((*member).into()).or_default().push((volume, member.replica));
+                let group = if is_removed(context, member) { &mut removed } else { &mut questions };
+                group.entry((*member).into()).or_default().push((volume, member.replica));
             }
         }
         drop(tombstones);
-        // A removed disk never opens again, and a removed host returns only with empty disks.
-        let is_removed = |to: &Endpoint, _: &mut Vec<_>| {
-            let host = context.hosts.get(&to.node);
-            context.policy.is_banned(to.node, host.map_or(0, |host| host.generation))
-                || matches!((host, to.part), (Some(host), Part::Shard(slot)) if host.get_disk_mode(slot) == DiskMode::Removed)
-        };
-        for (from, absent) in Vec::from_iter(questions.extract_if(.., is_removed)) {
+        for (from, absent) in removed {
             self.handle_absences(disk, replicas, from, &absent);
         }
         for (to, replicas) in questions {
@@ -105,6 +100,14 @@ impl AbsenceChecks {
             }
         }
     }
+}
+
+/// A removed disk never opens again, and a removed host returns only with empty disks.
+fn is_removed(context: &Context, member: &Member) -> bool {
+    // The record of an earlier generation says nothing about the disks of the member's.
+    let host = context.hosts.get(&member.node).filter(|it| it.generation >= member.host_generation);
+    context.policy.is_banned(member.node, member.host_generation)
+        || host.is_some_and(|host| host.get_disk_mode(member.slot) == DiskMode::Removed)
 }
 
 /// Confirms those of `asked` that this disk lacks. For each other, asks `from` for the config that deletes it.

@@ -21,6 +21,8 @@ use crate::{
 pub struct ShardOptions {
     pub node: NodeId,
     pub slot: Slot,
+    /// See [`crate::Role::get_generation`].
+    pub host_generation: u32,
     pub settings: Settings,
     /// Source of the incarnation, of new ids and of jitter. Must differ at each start, and from the
     /// seeds of the gateway and of other shards.
@@ -54,8 +56,10 @@ pub struct Shard<S> {
 impl<S: Storage> Shard<S> {
     /// Starts from the recovered `storage`, with `now` at zero. An error has changed nothing.
     pub fn new(options: ShardOptions, storage: S) -> Result<Self, RecordError> {
-        let ShardOptions { node, slot, settings, seed, start_time, evidence } = options;
+        let ShardOptions { node, slot, host_generation, settings, seed, start_time, evidence } =
+            options;
         let mut context = Context::new(node, slot, settings, seed, start_time.as_secs());
+        context.host_generation = host_generation;
         let set = ReplicaSet::open(&mut context, storage, start_time, &evidence)?;
         let configs = set.replicas.values().filter_map(|replica| replica.record.config.as_ref());
         let peers = configs.flat_map(|config| config.list_nodes()).filter(|peer| *peer != node);

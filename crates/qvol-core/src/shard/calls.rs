@@ -12,7 +12,7 @@ use super::{
     rollback::verdict::declare_copy_exact,
     space::SpaceRequest,
 };
-use crate::{CallError, CallResult, Copies, HostCall, Member, Message, Reply, Storage};
+use crate::{CallError, CallResult, Copies, HostCall, Message, Reply, Storage};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Calls {
@@ -97,9 +97,7 @@ fn run_call(
         HostCall::CreateReplica { volume, required_bytes, is_learner, image } => {
             let request = SpaceRequest { volume, required_bytes, is_learner, image };
             let result = replicas.create_replica(context, disk, request);
-            let (replica, node, slot) =
-                (result.map_err(CallError::Refused)?, context.id, context.slot);
-            return Ok(Reply::Replica(Member { replica, node, slot }));
+            return Ok(Reply::Replica(context.build_member(result.map_err(CallError::Refused)?)));
         }
         HostCall::ActivateVolume(config) => {
             replicas.activate_volume(context, disk, Arc::from(config))?

@@ -7,9 +7,8 @@ use super::{
     records::ReplicaRecord, replicas::Replicas,
 };
 use crate::{
-    BlockContent, BlockRun, CommandOutcome, LogIndex, Member, NameKind, RecoveryHints,
-    ReplicaAction, ReplicaCommand, ReplicaCondition, ReplicaVersion, Storage, VolumeConfig,
-    VolumeId,
+    BlockContent, BlockRun, CommandOutcome, LogIndex, NameKind, RecoveryHints, ReplicaAction,
+    ReplicaCommand, ReplicaCondition, ReplicaVersion, Storage, VolumeConfig, VolumeId,
 };
 
 /// The storage turns a damaged table page into this many corrupt blocks of version 1, which can reach
@@ -128,7 +127,7 @@ fn recover_replica(
     hints: RecoveryHints,
 ) {
     let id = source.replica;
-    let voters = vec![Member { replica: id, node: context.id, slot: context.slot }];
+    let voters = vec![context.build_member(id)];
     let hinted_size = Some(hints.min_size_bytes).filter(|it| crate::validate_size(*it).is_ok());
     let size_bytes = old.size_bytes.max(hinted_size.unwrap_or(0));
     let name = NameKind::Recovered.format_name(&old.name, new_volume);

@@ -8,7 +8,7 @@ use std::{
 
 use crate::{
     Counters, Endpoint, Epoch, HostInfo, Incarnation, IncidentKind, Member, Message, NodeId,
-    ReplicaRequest, Settings, Slot, VolumeId, flow::PeerLatencies, incident::Incidents,
+    ReplicaId, ReplicaRequest, Settings, Slot, VolumeId, flow::PeerLatencies, incident::Incidents,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +30,7 @@ pub(super) struct LatencySample {
 pub(super) struct Context {
     pub id: NodeId,
     pub slot: Slot,
+    pub host_generation: u32,
     /// Random each time that the disk is opened.
     pub incarnation: Incarnation,
     pub settings: Settings,
@@ -64,6 +65,7 @@ impl Context {
         Self {
             id,
             slot,
+            host_generation: 0,
             incarnation: Incarnation(rng.u64(..)),
             latencies: PeerLatencies::new(settings.failure_timeout),
             settings,
@@ -87,6 +89,11 @@ impl Context {
 
     pub fn get_endpoint(&self) -> Endpoint {
         Endpoint::shard(self.id, self.slot)
+    }
+
+    /// Returns the member for a `replica` of this disk.
+    pub fn build_member(&self, replica: ReplicaId) -> Member {
+        Member { replica, node: self.id, slot: self.slot, host_generation: self.host_generation }
     }
 
     pub fn get_host_name(&self, node: NodeId) -> String {

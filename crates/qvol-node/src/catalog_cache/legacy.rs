@@ -3,7 +3,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use qvol_core::{CatalogCopy, ClusterPolicy, HostInfo, NodeId, VolumeId, VolumeLocation};
+use qvol_core::{
+    AbandonedVolume, CatalogCopy, ClusterPolicy, HostInfo, NodeId, VolumeId, VolumeLocation,
+};
 use serde::de::DeserializeOwned;
 
 const MAGICS: [&[u8]; 4] = [b"qvolcat1", b"qvolcat2", b"qvolcat3", b"qvolcat4"];
@@ -24,7 +26,7 @@ fn take_map<K: DeserializeOwned, V: DeserializeOwned>(body: &mut &[u8]) -> Optio
 
 fn convert_location((volume, nodes): Location) -> VolumeLocation {
     let nodes = nodes.into_iter().map(|node| NodeId(u64::from_le_bytes(node))).collect();
-    VolumeLocation { volume: VolumeId(u64::from_le_bytes(volume)), nodes }
+    VolumeLocation::new(VolumeId(u64::from_le_bytes(volume)), nodes)
 }
 
 fn convert_host((id, host): (Id, Host), policy: &mut ClusterPolicy) -> (NodeId, HostInfo) {
@@ -62,7 +64,10 @@ pub(super) fn decode_catalog(magic: &[u8], mut body: &[u8]) -> Option<CatalogCop
             let location = convert_location((volume, Vec::new()));
             match volumes.contains_key(&name) {
                 true => duplicates.entry(name).or_default().push(location),
-                false => _ = abandoned_volumes.insert(location.volume, name),
+                false => {
+                    _ = abandoned_volumes
+                        .insert(location.volume, AbandonedVolume { name, location })
+                }
             }
         }
         // The volumes that took the names of others, as peers had reported.

@@ -156,9 +156,8 @@ impl World {
             let records = self.get_slot_storage(node, slot).into_iter().flat_map(|it| &it.records);
             let records = records.filter(|(_, record)| record.volume == self.volumes[volume].id);
             records.map(move |(replica, _)| Member {
-                replica: *replica,
-                node: self.get_node_id(node),
                 slot,
+                ..Member::new(*replica, self.get_node_id(node))
             })
         };
         self.list_slots(node).into_iter().flat_map(list_on_disk).collect()

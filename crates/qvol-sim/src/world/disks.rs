@@ -124,6 +124,7 @@ impl World {
             let options = ShardOptions {
                 node: machine.id,
                 slot,
+                host_generation: machine.role.get_generation(),
                 settings: settings.clone(),
                 seed: self.rng.u64(..),
                 start_time: UNIX_START_TIME + now,

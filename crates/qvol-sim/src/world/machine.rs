@@ -140,6 +140,7 @@ impl World {
         let shard_options = ShardOptions {
             node: machine.id,
             slot,
+            host_generation: machine.role.get_generation(),
             settings: machine.build_settings(&self.options.settings),
             seed: !seed,
             start_time: UNIX_START_TIME + now,

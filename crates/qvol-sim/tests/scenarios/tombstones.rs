@@ -78,8 +78,10 @@ fn a_deletion_settles_without_a_removed_host_and_not_after_the_removal_of_anothe
 /// Deletes the volume while C, which has joined again after a removal, is down. Then starts C, with
 /// A and B having restarted without its record if `has_old_caches`. Returns C's replica count.
 fn delete_without_rejoined_host(has_old_caches: bool) -> usize {
-    let mut cluster = start_cluster(3, 0);
+    let mut cluster = start_cluster(4, 0);
+    run_moves(&mut cluster, &[(C, D, [A, B, D])]);
     cluster.set_generation(C, 1);
+    run_moves(&mut cluster, &[(D, C, [A, B, C])]);
     cluster.wait_until_healthy(VOLUME);
     let mut policy = qvol_core::ClusterPolicy::default();
     policy.ban_host(cluster.get_node_id(C), 0);
@@ -108,9 +110,7 @@ fn a_deletion_waits_for_a_host_that_has_joined_again() {
     assert_eq!(delete_without_rejoined_host(false), 0);
 }
 
-/// An expected failure. See `journal/bugs/unknown-rejoin-keeps-replicas.md`.
 #[test]
-#[should_panic(expected = "the rejoined host keeps its replica")]
 fn a_deletion_waits_for_a_rejoined_host_whose_record_the_other_members_lack() {
     assert_eq!(delete_without_rejoined_host(true), 0, "the rejoined host keeps its replica");
 }

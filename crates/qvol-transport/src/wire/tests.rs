@@ -110,7 +110,7 @@ fn malformed_named_frame_is_an_error() {
 /// The gateway bounds these messages by counts, which assume these sizes.
 #[test]
 fn largest_catalog_and_client_record_fit_their_bounds() {
-    let location = VolumeLocation { volume: VolumeId(u64::MAX), nodes: vec![NodeId(u64::MAX); 7] };
+    let location = VolumeLocation::new(VolumeId(u64::MAX), vec![NodeId(u64::MAX); 7]);
     let volumes = (0..100_000).map(|index| (format!("{index:MAX_NAME_LENGTH$}"), location.clone()));
     let volumes = std::sync::Arc::new(volumes.collect());
     let catalog = Message::Catalog(CatalogCopy { volumes, ..CatalogCopy::default() });

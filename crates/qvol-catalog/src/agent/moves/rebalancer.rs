@@ -113,10 +113,7 @@ impl Rebalancer {
         let mut layout = survey_layout(context, &catalog, &nodes).await;
         self.exclude_failed_targets(&mut layout, context.io.get_time());
         let locations = BTreeMap::from_iter(layout.volumes.iter().map(|(&volume, it)| {
-            (
-                volume,
-                VolumeLocation { volume, nodes: it.replicas.iter().map(|it| it.disk.0).collect() },
-            )
+            (volume, VolumeLocation::new(volume, it.replicas.iter().map(|it| it.disk.0).collect()))
         }));
         let moves = match is_global {
             true => {

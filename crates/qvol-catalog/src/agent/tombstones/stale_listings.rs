@@ -78,7 +78,13 @@ impl NewListings {
                 self.unconfirmed.iter_mut().filter(|(_, it)| it.1 <= now)
             {
                 *due_time = now + REPORT_TIMEOUT;
-                if may_have_forgotten && have_all_answered {
+                // The survey has not asked a host that the host table lacks.
+                let mut nodes = (catalog.volumes.get(name).into_iter())
+                    .flat_map(|it| it.list_unremoved_nodes(&catalog.policy));
+                if may_have_forgotten
+                    && have_all_answered
+                    && nodes.all(|it| catalog.hosts.contains_key(&it))
+                {
                     stale.push((name.as_str(), *volume));
                 }
             }

@@ -203,7 +203,7 @@ mod tests {
     #[test]
     fn voters_of_an_earlier_release_are_pinned() {
         let (replica, node, slot) = (crate::ReplicaId(7), crate::NodeId(1), crate::Slot(0));
-        let voters = vec![crate::Member { replica, node, slot }];
+        let voters = vec![crate::Member { replica, node, slot, host_generation: 0 }];
         let read_pins = |json: &serde_json::Value| {
             serde_json::from_value::<VolumeConfig>(json.clone()).unwrap().pinned_replicas
         };

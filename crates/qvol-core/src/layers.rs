@@ -91,7 +91,13 @@ impl Layers {
 
     /// Returns the lowest version above 0 that is not dead.
     pub fn get_first_visible_version(&self) -> LogIndex {
-        self.dead_versions.get(&1).map_or(1, |versions| versions.end)
+        self.get_next_visible_version(0)
+    }
+
+    /// Returns the lowest version above `version` that is not dead.
+    pub fn get_next_visible_version(&self, version: LogIndex) -> LogIndex {
+        let next = version.saturating_add(1);
+        self.dead_versions.get(&next).map_or(next, |versions| versions.end)
     }
 }
 

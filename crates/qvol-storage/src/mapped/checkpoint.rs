@@ -14,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, ReplicaId, VolumeId, WalPosition};
+use rangemap::RangeSet;
 
 use super::{
     archive::ARCHIVE_ID,
@@ -46,6 +47,8 @@ const MAX_CALL_COST: usize = 4096;
 const GROUP_COST: usize = 32;
 /// The steps after the write-back take about as long as this many of its changes.
 const FINAL_CHANGE_COUNT: usize = 64;
+/// More failed writes than this show an outage of the device, and no bad sectors.
+const MAX_FAILED_RANGE_COUNT: usize = 256;
 
 pub struct ClosedGeneration {
     pub generation: Generation,
@@ -138,6 +141,8 @@ pub struct Checkpointer {
     closed: VecDeque<ClosedGeneration>,
     running: Option<Running>,
     retry_time: Duration,
+    /// Of the writes that failed since the last checkpoint. A sector may stay unwritable.
+    failed_addresses: RangeSet<Address>,
     /// They cause no damage: the WAL keeps what a checkpoint has not stored, however long that takes.
     pub failures: FailureStreak,
 }
@@ -230,7 +235,13 @@ impl Checkpointer {
         store.map.advance_revision();
         let spill =
             Spill::new(&mut closed.state_image, closed.reservations.claimed_block_count, store);
-        let write_back = WriteBack::new(store, closed.generation, self.number + 1, spill);
+        let write_back = WriteBack::new(
+            store,
+            closed.generation,
+            self.number + 1,
+            spill,
+            &self.failed_addresses,
+        );
         self.running = Some(Running {
             reported_count: write_back.get_remaining_count() + FINAL_CHANGE_COUNT,
             stage: Stage::WritingBack(Box::new(write_back)),
@@ -263,7 +274,7 @@ impl Checkpointer {
             if matches!(running.stage, Stage::Releasing) {
                 let closed = self.closed.pop_front().expect("a checkpoint has a generation");
                 store.space.remove_claim(closed.reservations.claimed_block_count);
-                self.failures = FailureStreak::default();
+                (self.failures, self.failed_addresses) = <_>::default();
                 return Some((closed, running.wal_point));
             }
             running.stage = self.finish_stage(&mut running, store, wal);
@@ -293,7 +304,13 @@ impl Checkpointer {
         let running = self.running.as_mut().expect("a checkpoint waits for its requests");
         running.in_flight_count -= 1;
         match (io, result, &mut running.stage) {
-            (_, Err(error), _) => {
+            (io, Err(error), _) => {
+                if let CheckpointIo::DataWrite(addresses) = io {
+                    if self.failed_addresses.len() >= MAX_FAILED_RANGE_COUNT {
+                        self.failed_addresses.clear();
+                    }
+                    self.failed_addresses.insert(addresses);
+                }
                 tracing::warn!(%error, "a request of the checkpoint failed");
                 running.has_failed = true;
                 running.has_device_failed |= error.is_device_failure();

@@ -45,8 +45,12 @@ pub enum QueryIo {
 
 pub enum CheckpointIo {
     /// `is_garbage` says that no replica depends on the page.
-    Page { page: MissingPage, is_garbage: bool },
-    /// A write or a sync.
+    Page {
+        page: MissingPage,
+        is_garbage: bool,
+    },
+    DataWrite(Range<Address>),
+    /// Any other write, or a sync.
     Write,
 }
 

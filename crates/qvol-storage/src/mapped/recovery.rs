@@ -131,7 +131,7 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
         io_arena: Arena::for_wal(options.wal_bytes),
         requests: Vec::new(),
         defects: Vec::new(),
-        salvaged_losses: Vec::new(),
+        loss_repairs: Vec::new(),
         has_layer_work: false,
         deferred_discard_count: 0,
     };

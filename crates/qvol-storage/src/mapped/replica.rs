@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     import::{SparseSource, assign_sparse_address, merge_source_runs},
-    mutation::{Change, ReplicaMutation},
+    mutation::{Change, ChangeContent, ReplicaMutation},
     replica_log::{Generation, ReplicaLog, ReplicaState},
 };
 
@@ -175,6 +175,30 @@ impl Replica {
             overlays.entry(layer).or_default().insert(Run::new_zero(blocks, version));
         }
         (self.discard_overlays, self.tree_layers) = (overlays.into_values().collect(), tree_layers);
+    }
+
+    /// Returns the repairs that follow the loss of the page of `pointer`. Its substitute has the lowest
+    /// version, so a deferred discard would otherwise show in place of the later writes in the page.
+    /// With `must_replace`, one repair changes no value, and only makes a write-back replace the page.
+    pub fn list_loss_repairs(
+        &self,
+        pointer: &Pointer,
+        must_replace: bool,
+    ) -> impl Iterator<Item = Change> {
+        let blocks = pointer.first_block..pointer.written_end_block;
+        let discards = self.discard_overlays.iter().flat_map(move |it| it.list_runs(&blocks));
+        let outdated_discards = discards.filter_map(|run| {
+            let version = self.layers.get_next_visible_version(run.version);
+            let blocks = run.slice(&(pointer.first_block..pointer.written_end_block)).blocks;
+            (version <= pointer.max_version).then_some((blocks, version))
+        });
+        let first_block = must_replace.then(|| {
+            (pointer.first_block..pointer.first_block + 1, self.layers.get_first_visible_version())
+        });
+        first_block.into_iter().chain(outdated_discards).map(|(blocks, version)| {
+            let content = ChangeContent::Corrupt { block_count: blocks.end - blocks.start };
+            Change { first_block: blocks.start, version, content }
+        })
     }
 
     /// A damaged replica's purge may wait for an unreadable page for ever.

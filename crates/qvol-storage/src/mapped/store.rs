@@ -18,7 +18,9 @@ use super::{
     run::Address,
     space::Space,
 };
-use crate::{DiskError, PageErrors, buffer::Arena, frame::DecodeError, state::State};
+use crate::{
+    DiskError, PageErrors, buffer::Arena, frame::DecodeError, mutation::Change, state::State,
+};
 
 /// What the trees hold beside the replicas' blocks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -81,8 +83,8 @@ pub struct Store {
     /// The engine starts these, and damages these replicas, after each call.
     pub requests: Requests,
     pub defects: Vec<(ReplicaId, String)>,
-    /// It also has these lost pages replaced, so that they cause no damage once the salvage ends.
-    pub salvaged_losses: Vec<Subtree>,
+    /// It also logs these repairs, which record the corrupt blocks of lost pages.
+    pub loss_repairs: Vec<(ReplicaId, Change)>,
     /// Some replica needs a write-back for its layers, even if no block changes.
     pub has_layer_work: bool,
     /// Of all replicas.
@@ -105,13 +107,18 @@ impl Store {
         let MissingPage { subtree, id, .. } = page;
         let is_unreadable = errors.values().any(DiskError::is_device_failure);
         let mut loss = PageLoss::Final;
-        match self.state.get_replica(subtree.replica) {
-            Some(replica) if replica.salvaged_number < Some(id.number) => {
+        if let Some(replica) = self.state.get_replica(subtree.replica) {
+            let is_salvaged = replica.salvaged_number >= Some(id.number);
+            if !is_salvaged {
                 self.defects.push((subtree.replica, describe_lost_page(&subtree)));
                 loss = if is_unreadable { PageLoss::Unreadable } else { loss };
             }
-            Some(_) if is_lost && !is_unreadable => self.salvaged_losses.push(subtree),
-            _ => {}
+            if is_lost && loss == PageLoss::Final {
+                // A replaced page causes no damage once the salvage ends.
+                let must_replace = is_salvaged && !is_unreadable;
+                let repairs = replica.list_loss_repairs(&subtree.pointer, must_replace);
+                self.loss_repairs.extend(repairs.map(|change| (subtree.replica, change)));
+            }
         }
         if is_lost {
             self.map.mark_lost(id, loss);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use qvol_core::ReplicaId;
+use rangemap::RangeSet;
 
 use super::{
     archive::ARCHIVE_ID,
@@ -12,6 +13,7 @@ use super::{
         update::{Step, TreeUpdate},
     },
     purpose::CheckpointIo,
+    run::Address,
     store::Store,
     tails::Spill,
     transaction::{Changes, Writer},
@@ -49,7 +51,16 @@ pub struct WriteBack {
 }
 
 impl WriteBack {
-    pub fn new(store: &Store, generation: Generation, number: u64, spill: Spill) -> Self {
+    /// It writes no block in place at `failed_addresses`, if the disk has the space to move them.
+    pub fn new(
+        store: &Store,
+        generation: Generation,
+        number: u64,
+        spill: Spill,
+        failed_addresses: &RangeSet<Address>,
+    ) -> Self {
+        let failed_count = failed_addresses.iter().map(|it| it.end - it.start).sum();
+        let can_move = store.space.can_spare(&store.allocator, failed_count);
         let (mut waiting_replicas, mut remaining_count) = (Vec::new(), 0);
         let mut layered_count = 0;
         for replica in store.list_trees().filter(|replica| replica.needs_write_back(generation)) {
@@ -71,6 +82,7 @@ impl WriteBack {
                 number,
                 store.inventory.clone(),
                 store.moves_hot_blocks && store.space.can_spare(&store.allocator, 0),
+                if can_move { failed_addresses.clone() } else { RangeSet::new() },
             ),
         }
     }

@@ -275,6 +275,32 @@ fn write_back_that_keeps_failing_loses_nothing_and_only_makes_replicas_unwritabl
 }
 
 #[test]
+fn data_sector_that_stays_unwritable_stops_no_checkpoint() {
+    let mut harness = create_checkpointed();
+    let (bad_file, bad_offset) = harness.locate_data(FIRST, 1);
+    let mut disk = harness.engine.into_disk();
+    let filter = |request: &Request| {
+        let Request::Write { file, offset, buffers, .. } = request else { return Ok(()) };
+        let length: u64 = buffers.iter().map(|bytes| bytes.len() as u64).sum();
+        fail_if(*file == bad_file && (*offset..offset + length).contains(&bad_offset))
+    };
+    let options = EngineOptions::for_simulation();
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    // The later rounds allocate the freed block again.
+    for seed in 2..200 {
+        harness.write(FIRST, 0..4, seed);
+        harness.write(SECOND, 64..65 + seed % 64, seed);
+        harness.run_for(Duration::from_secs(6));
+        assert_eq!(harness.get_backlog_bytes(), 0, "in round {seed}");
+        harness.assert_data(FIRST, 0..4, seed);
+    }
+    assert!(harness.check_space().is_clean());
+    drop(harness);
+    disk.lose_power();
+    assert_damage(Harness::open(disk, options), &[]).assert_data(FIRST, 0..4, 199);
+}
+
+#[test]
 fn failed_write_beside_an_unreadable_tail_entry_leaves_the_checkpoint_readable() {
     let mut harness = create_with_unreadable_tail_entry();
     // The first write of this entry's batch is the one that bypasses the WAL.

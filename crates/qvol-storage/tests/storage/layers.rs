@@ -387,3 +387,23 @@ fn start_from_an_older_checkpoint_restores_no_reverted_write() {
     assert_eq!(harness.get_layer_bytes(FIRST), [8 * BLOCK_BYTES, 0]);
     assert_clean(&mut harness);
 }
+
+#[test]
+fn deferred_discard_does_not_hide_the_loss_of_a_later_write() {
+    const BLOCK: u64 = BLOCK_COUNT - 1;
+    let (mut harness, _) = create_overwritten_snapshot();
+    harness.apply(FIRST, build_zero(0..1 << 24)).unwrap();
+    harness.run_until(|harness| harness.get_backlog_bytes() == 0);
+    harness.write(FIRST, BLOCK..BLOCK + 1, 3);
+    harness.run_until(|harness| harness.get_backlog_bytes() == 0);
+    assert!(harness.is_reclaiming(), "the discard is not deferred");
+    let (file, offset) = harness.locate_page(FIRST, BLOCK);
+    let mut harness = harness.restart(|disk| disk.corrupt_byte(file, offset));
+    harness.clear_damage(FIRST, RECOVERY_INDEX);
+    for _ in 0..2 {
+        assert_eq!(harness.read(FIRST, BLOCK..BLOCK + 1)[0].content, BlockContent::Corrupt);
+        assert_content(&mut harness, 0..64, LIVE_CUT, None);
+        harness.checkpoint();
+        harness = harness.restart(|_| {});
+    }
+}

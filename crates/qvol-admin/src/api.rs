@@ -82,6 +82,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .merge(capacity::build_router())
         .merge(disks::build_router())
         .merge(snapshots::build_router())
+        .merge(images::build_router())
         .split_for_parts();
     add_error_responses(&mut document);
     let full =

@@ -24,8 +24,11 @@ const MAX_LISTED_MOVE_COUNT: usize = 10_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SpaceReport {
     pub capacity_bytes: u64,
-    /// What the replicas take.
+    /// What the replicas and images take.
     pub used_bytes: u64,
+    /// The part of `used_bytes` that images take.
+    #[serde(default)]
+    pub image_bytes: u64,
     pub free_bytes: u64,
     /// What the replicas would take if their volumes were written completely, without snapshots.
     pub provisioned_bytes: u64,
@@ -36,6 +39,7 @@ impl SpaceReport {
         for disk in status.disks.values() {
             self.capacity_bytes += disk.space.capacity_bytes;
             self.used_bytes += disk.allocated_bytes;
+            self.image_bytes += disk.images.iter().map(|copy| copy.allocated_bytes).sum::<u64>();
             self.free_bytes += disk.space.free_bytes;
             self.provisioned_bytes += disk.provisioned_bytes;
         }

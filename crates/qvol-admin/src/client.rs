@@ -205,6 +205,29 @@ impl Client {
         self.block_on(snapshot_commands::delete_snapshot(self, volume, snapshot))
     }
 
+    pub fn list_images(&self) -> ApiResult<Vec<ImageReport>> {
+        self.get("/v1/images")
+    }
+
+    /// Returns within about a second, and must be repeated until the report is complete.
+    pub fn publish_image(
+        &self,
+        volume: &VolumeSelector,
+        snapshot: &SnapshotSelector,
+        request: PublicationRequest,
+    ) -> ApiResult<PublicationReport> {
+        let path = format_volume_path(volume, &format!("/snapshots/{snapshot}/image"))?;
+        self.send(Method::POST, &path, Some(request))
+    }
+
+    pub fn delete_image(&self, id: qvol_core::ImageId) -> ApiResult<BroadcastReport> {
+        self.send(Method::DELETE, &format!("/v1/images/{id}"), None::<()>)
+    }
+
+    pub fn cancel_publication(&self, id: qvol_core::ImageId) -> ApiResult<BroadcastReport> {
+        self.send(Method::DELETE, &format!("/v1/images/{id}?partial=true"), None::<()>)
+    }
+
     /// Deletes the snapshot that marks an import as unfinished.
     pub fn finish_import(&self, marker: &SnapshotReport) -> ApiResult<SnapshotReport> {
         let (volume, marker) = (marker.to_volume_selector(), marker.to_selector());

@@ -48,21 +48,20 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Makes a call, and repeats it while its target is busy. The timeout is enforced here too, so
-    /// that a stuck event loop cannot hold a request.
+    /// The timeout is enforced here too, so that a stuck event loop cannot hold a request.
+    pub async fn call_once(&self, call: Call, timeout: Duration) -> CallResult {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.node.start_call(call, timeout, Box::new(|result| drop(sender.send(result))));
+        let result = tokio::time::timeout(timeout, receiver).await;
+        result.ok().and_then(Result::ok).unwrap_or(Err(CallError::Timeout))
+    }
+
+    /// Makes a call, and repeats it while its target is busy.
     pub async fn call(&self, call: Call, timeout: Duration) -> CallResult {
         let deadline = Instant::now() + timeout;
         loop {
-            let (sender, receiver) = tokio::sync::oneshot::channel();
             let remaining = deadline.saturating_duration_since(Instant::now());
-            self.node.start_call(
-                call.clone(),
-                remaining,
-                Box::new(|result| drop(sender.send(result))),
-            );
-            let Ok(Ok(result)) = timeout_at(deadline, receiver).await else {
-                return Err(CallError::Timeout);
-            };
+            let result = self.call_once(call.clone(), remaining).await;
             let can_retry = Instant::now() + 4 * BUSY_RETRY_INTERVAL < deadline;
             if !(can_retry && matches!(result, Err(CallError::Busy(_)))) {
                 return result;

@@ -16,6 +16,7 @@ mod diagnosis;
 mod disk_copies;
 mod disks;
 mod error;
+mod images;
 mod imports;
 mod intents;
 mod latency;
@@ -53,6 +54,9 @@ pub use commands::{CommandReport, CommandRequest, RequestedAction, VolumeVersion
 pub use diagnosis::{diagnose_drain, diagnose_volume};
 pub use disks::{AddDiskRequest, DiskState, HostDiskReport};
 pub use error::*;
+pub use images::{
+    ImageCopyReport, ImageReport, ImageSubject, PublicationReport, PublicationRequest,
+};
 pub use imports::ImportReport;
 pub use policy::{HostVersion, UpgradeReport};
 pub use recovery::{AbandonmentPlan, CopyReport, RecoveryPlan, RecoveryReport};

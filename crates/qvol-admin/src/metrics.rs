@@ -258,7 +258,7 @@ fn write_disks(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result 
     write_gauges("slot_draining", "1 if the disk is draining.", |_, disk| (disk.info.mode == qvol_core::DiskMode::Draining).into())?;
     write_gauges("slot_replicas", "Replicas on the disk.", |_, disk| disk.replica_count as u64)?;
     write_gauges("slot_capacity_bytes", "Size of the disk's file system.", |_, disk| disk.space.capacity_bytes)?;
-    write_gauges("slot_used_bytes", "Space that the disk's replicas take.", |_, disk| disk.allocated_bytes)?;
+    write_gauges("slot_used_bytes", "Space that the disk's replicas and images take.", |_, disk| disk.allocated_bytes)?;
     write_gauges("slot_provisioned_bytes", "Sum of the sizes of the disk's replicas.", |_, disk| disk.provisioned_bytes)?;
     write_gauges("slot_free_bytes", "Free space for replicas on the disk.", |_, disk| disk.space.free_bytes)
 }

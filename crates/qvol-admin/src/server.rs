@@ -49,6 +49,7 @@ pub async fn serve(options: ServerOptions) -> io::Result<()> {
         credentials: options.credentials.clone(),
         seeds: options.seeds,
         latency: LatencyHistory::default(),
+        held_origins: Default::default(),
         status_cache: StatusCache::default(),
     });
     let (full_router, read_only_router) = api::build_routers(&service);

@@ -16,4 +16,5 @@ pub struct Service {
     pub seeds: Vec<crate::Seed>,
     pub latency: LatencyHistory,
     pub status_cache: StatusCache,
+    pub held_origins: crate::images::HeldOrigins,
 }

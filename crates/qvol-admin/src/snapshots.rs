@@ -136,12 +136,12 @@ impl ChangedExtent {
 }
 
 #[derive(Deserialize, IntoParams)]
-struct SnapshotParameter {
+pub(crate) struct SnapshotParameter {
     /// `NAME`, or `NAME:ID` to select that snapshot or none.
     snapshot: String,
 }
 
-struct SelectedSnapshot(SnapshotSelector);
+pub(crate) struct SelectedSnapshot(pub SnapshotSelector);
 
 impl<S: Send + Sync> FromRequestParts<S> for SelectedSnapshot {
     type Rejection = ApiError;

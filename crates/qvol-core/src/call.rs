@@ -27,6 +27,10 @@ pub enum Call {
     /// Each answer must come from a read that started after its query was taken. Returns
     /// [`Reply::Done`].
     AnswerNameQueries(Vec<(NameQuery, StoredName)>),
+    /// Copies the image while calls for it keep coming, and needs no store. Returns [`Reply::Publication`]
+    /// once the request is satisfied, or else after half a second, whatever the timeout.
+    /// [`CallError::NotFound`] or [`CallError::Deleted`] says that the snapshot or its volume is gone.
+    PublishImage(crate::PublishRequest),
     Host(NodeId, HostCall),
     /// Finds the volume's controller, and calls it.
     Volume(VolumeLocation, VolumeCall),
@@ -103,6 +107,7 @@ pub enum HostCall {
         boot_number: u64,
     },
     ChangeDisk(crate::DiskChange),
+    Image(crate::ImageCall),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -156,6 +161,8 @@ pub enum VolumeCall {
     /// Compares `snapshot` with the earlier `base`. Returns [`Reply::Changes`], which covers a non-empty
     /// prefix of the snapshot's bytes from `offset` on.
     ListChanges { snapshot: SnapshotId, base: SnapshotId, offset: u64 },
+    /// Returns [`Reply::Read`]: the data of at most [`crate::MAX_ENTRY_BLOCKS`] blocks, or with `omits_data` the extents.
+    ReadSnapshot { snapshot: SnapshotId, bytes: std::ops::Range<u64>, omits_data: bool },
 }
 
 impl VolumeCall {
@@ -198,6 +205,9 @@ pub enum Reply {
     Changes(Vec<ChangeExtent>),
     /// As [`Reply::Replicas`], without those of a disk that is not open.
     PartialReplicas(Vec<(u32, VolumeId)>),
+    Read(crate::IoReply),
+    Images(crate::ImageReport),
+    Publication(crate::PublishProgress),
 }
 
 /// What one host holds and knows of a volume.

@@ -61,7 +61,7 @@ pub struct DiskStatus {
     pub replica_count: usize,
     /// The sum of their volumes' sizes.
     pub provisioned_bytes: u64,
-    /// The space that all replicas take.
+    /// The space that all replicas and images take.
     pub allocated_bytes: u64,
     /// Those that are [`crate::ReplicaCondition::Copied`].
     pub copied_replica_count: usize,

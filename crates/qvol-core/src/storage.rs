@@ -40,6 +40,8 @@ pub enum RecordKey {
     Replica(ReplicaId),
     /// The last known config of a volume that left this node.
     Tombstone(VolumeId),
+    /// Describes the image in this tree. Losing an update of it damages that tree.
+    Image(ReplicaId),
 }
 
 /// Which committed writes a replica holds.

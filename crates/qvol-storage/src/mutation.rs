@@ -244,8 +244,8 @@ impl Mutation {
     /// Returns the replica that is damaged if the mutation is lost.
     pub fn get_replica(&self) -> Option<ReplicaId> {
         match self {
-            Self::PutRecord(RecordKey::Replica(replica), _)
-            | Self::DeleteRecord(RecordKey::Replica(replica))
+            Self::PutRecord(RecordKey::Replica(replica) | RecordKey::Image(replica), _)
+            | Self::DeleteRecord(RecordKey::Replica(replica) | RecordKey::Image(replica))
             | Self::Replica(replica, _) => Some(*replica),
             _ => None,
         }

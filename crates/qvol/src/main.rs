@@ -38,6 +38,8 @@ enum Command {
     Volume(commands::volume::VolumeArgs),
     /// Create, list, delete, revert to, compare and export snapshots
     Snapshot(commands::snapshot::SnapshotArgs),
+    /// Publish, list and delete the images that clones read
+    Image(commands::image::ImageArgs),
     /// List and maintain hosts
     Host(commands::host::HostArgs),
     /// List, add, drain and remove the disks of hosts
@@ -95,6 +97,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Top(arguments) => arguments.run(&load_config()?),
         Command::Volume(arguments) => arguments.run(&load_config()?),
         Command::Snapshot(arguments) => arguments.run(&load_config()?),
+        Command::Image(arguments) => arguments.run(&load_config()?),
         Command::Host(arguments) => arguments.run(&load_config()?),
         Command::Disk(arguments) => arguments.run(&load_config()?),
         Command::Df(arguments) => arguments.run(&load_config()?),

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::{Gateway, host_status::join_pages, lookup::Waiter, shard_calls::Caller};
 use crate::{
-    Call, CallError, CallResult, Copies, Endpoint, Epoch, Event, HostCall, HostStatus, Message,
-    ReplicaStatus, Reply, StatusScope, StoredName, VolumeId, compute_name_hash,
+    Call, CallError, CallResult, Copies, Endpoint, Epoch, Event, HostCall, HostStatus, ImageCall,
+    Message, ReplicaStatus, Reply, Slot, StatusScope, StoredName, VolumeId, compute_name_hash,
     timing::RETRANSMIT_INTERVAL,
 };
 
@@ -13,6 +13,8 @@ const MAX_CALL_COUNT: usize = 1 << 15;
 
 #[derive(Clone, Debug, Hash)]
 pub(super) struct OutgoingCall {
+    /// Set if the caller is a local shard.
+    caller_slot: Option<Slot>,
     caller_token: u64,
     call: Call,
     deadline: Duration,
@@ -26,6 +28,20 @@ pub(super) struct OutgoingCall {
 impl Gateway {
     /// Answered by [`Event::CallCompleted`], which echoes `token`.
     pub fn start_call(&mut self, token: u64, call: Call, timeout: Duration) {
+        if let Call::Host(_, HostCall::Image(ImageCall::Delete(id) | ImageCall::Cancel(id))) = call
+        {
+            self.publications.forget_holders(id, self.context.now);
+        }
+        self.start_call_for(None, token, call, timeout);
+    }
+
+    pub(super) fn start_call_for(
+        &mut self,
+        caller_slot: Option<Slot>,
+        token: u64,
+        call: Call,
+        timeout: Duration,
+    ) {
         let context = &mut self.context;
         let result = match call {
             Call::GetCatalog => Ok(Reply::Catalog(context.directory.get_catalog().clone())),
@@ -33,6 +49,9 @@ impl Gateway {
                 context.directory.merge_hosts(&catalog.hosts);
                 context.directory.set_volumes(catalog);
                 Ok(Reply::Done)
+            }
+            Call::PublishImage(request) => {
+                return self.publications.start_call(context, token, request);
             }
             Call::TakeNameQueries => return self.wait_for_store_queries(token),
             Call::AnswerNameQueries(answers) => {
@@ -53,6 +72,7 @@ impl Gateway {
                 self.calls.insert(
                     wire_token,
                     OutgoingCall {
+                        caller_slot,
                         caller_token: token,
                         call,
                         deadline,
@@ -67,7 +87,16 @@ impl Gateway {
                 };
             }
         };
-        self.context.events.push_back(Event::CallCompleted { token, result });
+        self.send_result(caller_slot, token, result);
+    }
+
+    fn send_result(&mut self, caller_slot: Option<Slot>, token: u64, result: CallResult) {
+        let context = &mut self.context;
+        match caller_slot {
+            Some(slot) => context
+                .send(Endpoint::shard(context.id, slot), Message::CallReply { token, result }),
+            None => context.events.push_back(Event::CallCompleted { token, result }),
+        }
     }
 
     pub(super) fn finish_call(&mut self, wire_token: u64, result: CallResult) {
@@ -87,9 +116,7 @@ impl Gateway {
             (Ok(Reply::Host(status)), _) => Ok(Reply::Host(join_pages(partial_status, status))),
             (result, _) => result,
         };
-        self.context
-            .events
-            .push_back(Event::CallCompleted { token: outgoing.caller_token, result });
+        self.send_result(outgoing.caller_slot, outgoing.caller_token, result);
     }
 
     /// Advances the calls to `volume`, or all calls.
@@ -165,6 +192,7 @@ impl Gateway {
                 self.context.directory.merge_policy(policy);
                 Some(Reply::Done)
             }
+            HostCall::Image(ImageCall::Find(id)) => Some(self.find_image(*id)),
             HostCall::ListCopies(volume) => self.list_copies(*volume),
             HostCall::GetListing(name) => {
                 let volumes = &self.get_catalog().volumes;

@@ -45,7 +45,8 @@ impl Gateway {
             Message::Catalog(catalog) => self.handle_catalog(catalog),
             Message::CallReply { token, result } => match local_slot {
                 Some(slot) => self.shard_calls.handle_reply(context, slot, token, result),
-                None => self.finish_call(token, result),
+                None if self.calls.contains_key(&token) => self.finish_call(token, result),
+                None => self.publications.handle_reply(context, from, token, result),
             },
             Message::TakeOver(config) if !self.may_run_controllers => {
                 if let Some(session) = self.frontend.mark_dirty(config.volume) {
@@ -90,6 +91,11 @@ impl Gateway {
             Message::ShardUpdate(update) => {
                 if let Some(slot) = local_slot {
                     self.handle_shard_update(slot, *update);
+                }
+            }
+            Message::Image(message) => {
+                if let Some(slot) = local_slot {
+                    self.handle_image_message(slot, message);
                 }
             }
             Message::ToFrontend(address, _) => context.send(address.session.frontend, message),

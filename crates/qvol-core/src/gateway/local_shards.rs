@@ -264,7 +264,9 @@ impl LocalShards {
                 images: view.disk.images.clone(),
                 replica_count: list_replicas().filter(|it| it.config.is_some()).count(),
                 provisioned_bytes: view.sum_provisioned_bytes(),
-                allocated_bytes: list_replicas().map(|it| it.allocated_bytes).sum(),
+                allocated_bytes: (list_replicas().map(|it| it.allocated_bytes))
+                    .chain(view.disk.images.iter().map(|it| it.allocated_bytes))
+                    .sum(),
                 copied_replica_count: list_replicas()
                     .filter(|it| it.condition == ReplicaCondition::Copied)
                     .count(),

@@ -11,12 +11,14 @@ mod dispatch;
 pub(crate) mod frontend;
 mod gossip;
 mod host_status;
+mod image_calls;
 mod invitations;
 mod local_shards;
 mod lookup;
 mod name_queries;
 mod overload;
 mod path_faults;
+mod publications;
 mod rendezvous;
 mod resolution;
 mod restart;
@@ -137,6 +139,7 @@ pub struct Gateway {
     creators: creators::Creators,
     store_queries: StoreQueries,
     calls: BTreeMap<u64, OutgoingCall>,
+    publications: publications::Publications,
     gossip: Gossip,
     broadcast_graph: BroadcastGraph,
     timers: Timers,
@@ -181,6 +184,7 @@ impl Gateway {
             creators: BTreeMap::new(),
             store_queries: StoreQueries::default(),
             calls: BTreeMap::new(),
+            publications: Default::default(),
             gossip: Gossip::default(),
             broadcast_graph: BroadcastGraph::default(),
             timers: Timers::default(),

@@ -166,6 +166,9 @@ fn choose_slots(
             });
             return Ok(best.map(|(slot, ..)| slot).into_iter().collect());
         }
+        HostCall::Image(call) => {
+            return super::image_calls::choose_image_slots(context, shards, call);
+        }
         HostCall::SyncSlots(slots) => return Ok(slots.iter().copied().collect()),
         HostCall::DeclareDiskExact { slot, .. } => return Ok([*slot].into()),
         HostCall::ActivateVolume(config) => {

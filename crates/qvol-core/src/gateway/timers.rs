@@ -74,6 +74,7 @@ impl Gateway {
         self.broadcast_graph.set_scheduling_delay(delay.estimate_delay(is_overloaded));
         self.advance_broadcasts();
         self.advance_calls(None);
+        self.publications.tick(&mut self.context);
         self.run_elections();
         if is_lease_due {
             // A late round does not delay the next, or the delays would add up in an idle lease.

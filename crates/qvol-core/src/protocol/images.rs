@@ -1,11 +1,14 @@
 //! Images: immutable, flat copies of snapshots, which clones read where they have never been written.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{ImageId, LogIndex, NodeId, Slot, SnapshotId, VolumeId};
+use crate::{
+    BlockRun, Endpoint, ImageId, LogIndex, NodeId, Slot, SnapshotId, VolumeCall, VolumeId,
+    VolumeLocation,
+};
 
 /// The version of every block that an image's tree stores. All other blocks are zero.
 pub const IMAGE_VERSION: LogIndex = 1;
@@ -25,6 +28,11 @@ pub struct ImageOrigin {
 impl ImageOrigin {
     pub fn get_id(&self) -> ImageId {
         ImageId::from_snapshot(self.volume, self.snapshot)
+    }
+
+    /// They enter records and statuses, whose size is bounded.
+    pub(crate) fn validate_names(&self) -> Result<(), String> {
+        crate::validate_name(&self.volume_name).and(crate::validate_name(&self.snapshot_name))
     }
 }
 
@@ -83,7 +91,7 @@ impl ImageStatus {
     }
 }
 
-/// Asks for whole copies of a snapshot's image.
+/// Asks for whole copies of a snapshot's image. Only those on disks that admit a replica count.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PublishRequest {
     pub origin: ImageOrigin,
@@ -93,13 +101,15 @@ pub struct PublishRequest {
     pub hosts: Vec<NodeId>,
     /// So many hosts must have one, those above included. The others are chosen across racks.
     pub host_count: usize,
+    /// Lowers `host_count` to the number of hosts that are up and accept the image.
+    pub accepts_fewer_hosts: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PublishProgress {
     /// Set once the request is satisfied.
     pub image: Option<Image>,
-    /// The disks with a whole copy, as their hosts reported in the last seconds.
+    /// The disks that have a whole copy and admit a replica, as their hosts reported in the last seconds.
     pub holders: Vec<(NodeId, Slot)>,
     /// The mean of [`ImageStatus::copied_bytes`] over the copies that the request needs.
     pub copied_bytes: u64,
@@ -107,3 +117,77 @@ pub struct PublishProgress {
 
 /// By id.
 pub type ImageStatuses = Arc<Vec<ImageStatus>>;
+
+/// Calls about one host's images.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ImageCall {
+    /// Returns [`crate::Reply::Images`]. This counts as a use of the copies.
+    Find(ImageId),
+    /// Has one disk copy the image for the next seconds, and returns [`crate::Reply::Images`] with
+    /// that copy. [`crate::CallError::Refused`] is about the host, and any other error about the snapshot.
+    Fetch(Box<FetchOrder>),
+    /// Refused by a disk with a replica that names the image.
+    Delete(ImageId),
+    /// Deletes the partial copies that no replica names.
+    Cancel(ImageId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FetchOrder {
+    pub origin: ImageOrigin,
+    /// Set if some disk has the whole image.
+    pub content: Option<ImageContent>,
+    pub volume_nodes: Vec<NodeId>,
+    /// In order of preference.
+    pub sources: Vec<ImageSource>,
+}
+
+/// Bounds [`FetchOrder::sources`].
+pub const MAX_IMAGE_SOURCE_COUNT: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ImageSource {
+    Shard(Endpoint),
+    /// Read through its volume's controller.
+    Snapshot,
+}
+
+/// One host's copies of one image.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ImageReport {
+    pub copies: Vec<(Slot, ImageStatus)>,
+    /// The disks that admit a replica: they are active and have room, and their host is not draining.
+    pub admitting_slots: Vec<Slot>,
+    /// What the emptiest disk could give to a new copy. Only for [`ImageCall::Find`].
+    pub available_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ImageMessage {
+    /// Between shards.
+    Read { token: u64, read: ImageRead },
+    /// `None` if the source is busy, or lacks the first block.
+    Chunk { token: u64, chunk: Option<ImageChunk> },
+    /// A shard has its gateway call a controller, and gets the [`crate::Message::CallReply`].
+    CallVolume { token: u64, location: VolumeLocation, call: VolumeCall },
+    /// A gateway tells its shard of an [`ImageCall::Find`].
+    Keep(ImageId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ImageRead {
+    pub image: ImageId,
+    /// If set, a copy with another content does not answer.
+    pub content: Option<ImageContent>,
+    pub blocks: Range<u64>,
+    pub max_bytes: u32,
+}
+
+/// Every block that is not zero, from the start of an [`ImageRead`] up to `next_block`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ImageChunk {
+    pub runs: Vec<BlockRun>,
+    pub next_block: u64,
+    /// Of the whole image. A source that has its last block knows it.
+    pub content: Option<ImageContent>,
+}

@@ -115,6 +115,7 @@ pub enum Message {
         volume: VolumeId,
         call: VolumeCall,
     },
+    Image(crate::ImageMessage),
 
     // These stay within a process. They come last, because the wire numbers the variants.
     #[serde(skip)]
@@ -138,6 +139,10 @@ impl Message {
         match self {
             Self::ToReplica(_, request) if request.is_scan() => Channel::Resync,
             Self::FromReplica(_, reply) if reply.is_scan() => Channel::Resync,
+            Self::Image(_)
+            | Self::CallReply { result: Ok(crate::Reply::Read(IoReply::Data(_))), .. } => {
+                Channel::Resync
+            }
             Self::ToReplica(_, Request::PreVote { .. } | Request::Lease(_))
             | Self::FromReplica(_, Reply::PreVote { .. } | Reply::Report(_) | Reply::NeedsLease)
             | Self::ToController(
@@ -195,13 +200,17 @@ impl Message {
                     ..
                 },
             ) => measure_runs(runs),
+            Self::Image(crate::ImageMessage::Chunk { chunk: Some(chunk), .. }) => {
+                measure_runs(&chunk.runs)
+            }
             Self::ToController(_, FrontendMessage::Write { write, .. }) => {
                 write.get_payload_bytes()
             }
             Self::ToFrontend(
                 _,
                 ControllerMessage::Reply { result: Ok(IoReply::Data(segments)), .. },
-            ) => segments
+            )
+            | Self::CallReply { result: Ok(Reply::Read(IoReply::Data(segments))), .. } => segments
                 .iter()
                 .map(|segment| if let Segment::Data(bytes) = segment { bytes.len() } else { 8 })
                 .sum(),

@@ -115,7 +115,7 @@ impl<S: Storage> Shard<S> {
         if context.incidents.is_blocked(&message) {
             return;
         }
-        let ReplicaSet { disk, replicas, scrubber, .. } = &mut self.set;
+        let ReplicaSet { disk, replicas, scrubber, image_worker, throttle, .. } = &mut self.set;
         match message {
             Message::ToReplica(address, ref request)
                 if from != address.epoch.into() && !request.is_scan() => {}
@@ -155,10 +155,16 @@ impl<S: Storage> Shard<S> {
                 self.absence_checks.handle_absences(disk, replicas, from, &absent);
             }
             Message::CallHost { token, call } => {
-                self.calls.answer_call(context, disk, replicas, scrubber, (from, token), call);
+                self.calls.answer_call(context, &mut self.set, (from, token), call);
             }
             Message::CallReply { token, result: Ok(Reply::Copies(copies)) } => {
                 self.calls.handle_copies(token, &copies);
+            }
+            Message::CallReply { token, result } => {
+                image_worker.handle_call_reply(context, disk, throttle, (from.node, token), result);
+            }
+            Message::Image(message) => {
+                image_worker.handle_message(context, disk, throttle, from, message)
             }
             Message::GatewayUpdate(update) => self.apply_gateway_update(*update),
             _ => {}
@@ -269,7 +275,8 @@ impl<S: Storage> Shard<S> {
         self.next_tick_at = context.now + get_tick_interval(context.is_overloaded);
         self.set.tick();
         self.rollback_check.tick(context);
-        let ReplicaSet { disk, replicas, scrubber, importer, .. } = &mut self.set;
+        let ReplicaSet { disk, replicas, scrubber, importer, image_worker, .. } = &mut self.set;
+        image_worker.tick(context, disk, replicas);
         if context.now >= self.next_housekeeping_at {
             self.next_housekeeping_at = context.now + HOUSEKEEPING_INTERVAL;
             disk.save_witnesses(context.now);

@@ -3,9 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use super::{
+    ReplicaSet,
     commands::{check_command, finish_command},
     context::Context,
     disk::{AfterSync, Disk},
+    images::ImageWorker,
     majority_probes::{Caller, MajorityProbes},
     repair::scrub::Scrubber,
     replicas::Replicas,
@@ -23,9 +25,7 @@ impl Calls {
     pub fn answer_call(
         &mut self,
         context: &mut Context,
-        disk: &mut Disk<impl Storage>,
-        replicas: &mut Replicas,
-        scrubber: &mut Scrubber,
+        ReplicaSet { disk, replicas, scrubber, image_worker, .. }: &mut ReplicaSet<impl Storage>,
         caller: Caller,
         call: HostCall,
     ) {
@@ -37,7 +37,7 @@ impl Calls {
                     Err(outcome) => Ok(Reply::Outcome(outcome)),
                 }
             }
-            _ => run_call(context, disk, replicas, scrubber, call),
+            _ => run_call(context, disk, replicas, scrubber, image_worker, call),
         };
         reply_after_sync(context, disk, caller, result);
     }
@@ -77,6 +77,7 @@ fn run_call(
     disk: &mut Disk<impl Storage>,
     replicas: &mut Replicas,
     scrubber: &mut Scrubber,
+    image_worker: &mut ImageWorker,
     call: HostCall,
 ) -> CallResult {
     match call {
@@ -99,6 +100,7 @@ fn run_call(
             let result = replicas.create_replica(context, disk, request);
             return Ok(Reply::Replica(context.build_member(result.map_err(CallError::Refused)?)));
         }
+        HostCall::Image(call) => return image_worker.run_call(context, disk, replicas, call),
         HostCall::ActivateVolume(config) => {
             replicas.activate_volume(context, disk, Arc::from(config))?
         }
@@ -128,7 +130,12 @@ fn run_call(
             // The disk can also hold a pending or a former member of the volume.
             let mut intact = replicas.find_by_volume(volume).filter(|it| it.is_intact()).peekable();
             intact.peek().ok_or(CallError::NotFound)?;
-            intact.for_each(|replica| scrubber.request_scrub(replica.id));
+            for replica in intact {
+                scrubber.request_scrub(replica.id);
+                if let Some(image) = replica.record.get_image() {
+                    image_worker.request_scrub(disk, image.get_id());
+                }
+            }
         }
     }
     Ok(Reply::Done)

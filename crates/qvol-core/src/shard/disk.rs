@@ -100,6 +100,8 @@ pub(super) enum QueryOwner {
     Scrubber,
     Confirmer,
     Importer,
+    /// The number tells the queries of images apart.
+    Image(u64),
 }
 
 #[derive(Clone, Debug)]

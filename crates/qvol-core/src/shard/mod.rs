@@ -30,6 +30,7 @@ pub use self::repair::{comparison::VersionList, import::ImportChunk};
 use self::{
     context::{Context, LatencyKind},
     disk::{AfterSync, Disk, QueryOwner},
+    images::ImageWorker,
     repair::background::QueuedScan,
     repair::confirmation::Confirmer,
     repair::import::Importer,
@@ -53,6 +54,7 @@ struct ReplicaSet<S> {
     scrubber: Scrubber,
     confirmer: Confirmer,
     importer: Importer,
+    image_worker: ImageWorker,
     /// Replicas that accepted entries in this poll.
     dirty: BTreeSet<ReplicaId>,
     needs_admission: bool,
@@ -77,11 +79,13 @@ impl<S: Storage> ReplicaSet<S> {
             scrubber: Scrubber::default(),
             confirmer: Confirmer::default(),
             importer: Importer::default(),
+            image_worker: ImageWorker::default(),
             dirty: BTreeSet::new(),
             needs_admission: false,
             next_admission_at: None,
         };
         set.process_completions(context);
+        set.disk.images.update_statuses(context, &set.disk.storage);
         rollback::start::finish_start(&mut set.disk, &set.replicas, last_stamps);
         for replica in set.replicas.values_mut() {
             // A damaged replica may have lost the config under which its tail is valid.
@@ -211,6 +215,7 @@ impl<S: Storage> ReplicaSet<S> {
         self.scrubber.advance(context, &mut self.disk, &self.replicas);
         self.confirmer.advance(context, &mut self.disk, &mut self.replicas);
         self.importer.advance(context, &mut self.disk, &mut self.replicas, &self.throttle);
+        self.image_worker.advance(context, &mut self.disk, &mut self.throttle);
         self.disk.reads.start_due_queries(&mut self.disk.storage, context.now);
     }
 
@@ -219,6 +224,7 @@ impl<S: Storage> ReplicaSet<S> {
             self.next_admission_at,
             self.scrubber.get_deadline(),
             self.importer.get_deadline(&self.throttle),
+            self.image_worker.get_deadline(),
             self.disk.resume_at,
             self.disk.reads.get_deadline(),
         ]
@@ -245,6 +251,7 @@ impl<S: Storage> ReplicaSet<S> {
                     self.finish_query(context, token, result)
                 }
                 StorageEvent::ReplicaDamaged { replica, reason } => {
+                    self.image_worker.handle_damage(context, &mut self.disk, replica, &reason);
                     if let Some(replica) = self.replicas.get_mut(&replica) {
                         replica.doubt.record_damage();
                         replica.set_condition(
@@ -401,6 +408,10 @@ impl<S: Storage> ReplicaSet<S> {
             }
             Some(QueryOwner::Confirmer) => {
                 self.confirmer.finish_query(context, &mut self.disk, &mut self.replicas, result)
+            }
+            Some(QueryOwner::Image(key)) => {
+                let Self { image_worker, disk, throttle, .. } = self;
+                image_worker.finish_query(context, disk, throttle, key, result)
             }
             Some(QueryOwner::Importer) => {
                 let Self { importer, disk, replicas, throttle, .. } = self;

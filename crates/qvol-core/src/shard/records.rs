@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::from_slice;
 
 use super::{
+    images::ImageRecord,
     rollback::{cohorts::StoredCohorts, witnesses::Witnesses},
     tombstones::Tombstone,
 };
@@ -154,6 +155,7 @@ pub(super) struct Records {
     pub witnesses: Witnesses,
     pub replicas: BTreeMap<ReplicaId, ReplicaRecord>,
     pub tombstones: BTreeMap<VolumeId, Tombstone>,
+    pub images: BTreeMap<ReplicaId, ImageRecord>,
 }
 
 impl Records {
@@ -170,6 +172,7 @@ impl Records {
             RecordKey::Node => self.node = Some(from_slice(bytes)?),
             RecordKey::Witness(node) => self.witnesses.restore(node, from_slice(bytes)?),
             RecordKey::Replica(id) => drop(self.replicas.insert(id, from_slice(bytes)?)),
+            RecordKey::Image(tree) => drop(self.images.insert(tree, from_slice(bytes)?)),
             RecordKey::Tombstone(volume) => {
                 drop(self.tombstones.insert(volume, Tombstone::decode(bytes)?))
             }

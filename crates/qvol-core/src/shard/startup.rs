@@ -6,6 +6,7 @@ use super::{
     acceptor::Replica,
     context::Context,
     disk::{AfterSync, Disk},
+    images::Images,
     leases::LeaseState,
     records::{NodeRecord, RecordError, Records},
     replicas::Replicas,
@@ -26,11 +27,11 @@ pub(super) fn open_disk<S: Storage>(
     start_time: Duration,
     evidence: &DiskEvidence,
 ) -> Result<(Disk<S>, Replicas, Vec<Stamp>), RecordError> {
-    let Records { node: node_record, witnesses, replicas: records, tombstones } =
+    let Records { node: node_record, witnesses, replicas: records, tombstones, images } =
         Records::load(&storage)?;
     // A crash can separate a replica from its record, at its creation or at its deletion.
     let stored: BTreeSet<ReplicaId> = storage.list_replicas().into_iter().collect();
-    for id in stored.iter().filter(|id| !records.contains_key(id)) {
+    for id in stored.iter().filter(|id| !records.contains_key(id) && !images.contains_key(id)) {
         if storage.get_allocated_bytes(*id) == 0 && storage.get_tail(*id).is_empty() {
             storage.delete_replica(*id);
         } else {
@@ -42,6 +43,7 @@ pub(super) fn open_disk<S: Storage>(
         ..NodeRecord::default()
     });
     let mut disk = Disk::new(storage, node_record, witnesses);
+    disk.images = Images::open(&mut disk.storage, images);
     let mut replicas =
         Replicas::new(Tombstones::new(tombstones, context.settings.max_settled_tombstone_count));
     for (id, record) in records {

@@ -5,6 +5,7 @@ mod clients;
 mod directories;
 mod disks;
 mod faults;
+mod images;
 mod links;
 mod machine;
 mod markers;

@@ -3,4 +3,4 @@
 pub mod export;
 mod image;
 pub mod import;
-mod tools;
+pub mod tools;

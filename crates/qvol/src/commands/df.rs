@@ -17,7 +17,7 @@ impl DfArgs {
     }
 }
 
-fn format_row(scope: String, space: &SpaceReport) -> [String; 5] {
+fn format_row(scope: String, space: &SpaceReport) -> [String; 6] {
     let format_share = |bytes: u64| {
         let percent = 100.0 * bytes as f64 / space.capacity_bytes.max(1) as f64;
         format!("{} ({percent:.0}%)", format_size(bytes))
@@ -28,6 +28,7 @@ fn format_row(scope: String, space: &SpaceReport) -> [String; 5] {
         format_share(space.used_bytes),
         format_share(space.free_bytes),
         format_share(space.provisioned_bytes),
+        format_size(space.image_bytes),
     ]
 }
 
@@ -36,7 +37,7 @@ fn format_report(report: &CapacityReport) -> String {
     let hosts = report.hosts.iter().map(|(name, it)| format_row(format!("host {name}"), it));
     let rows =
         [format_row("cluster".into(), &report.cluster)].into_iter().chain(racks).chain(hosts);
-    let table = format_table(["SCOPE", "CAPACITY", "USED", "FREE", "PROVISIONED"], rows);
+    let table = format_table(["SCOPE", "CAPACITY", "USED", "FREE", "PROVISIONED", "IMAGES"], rows);
     match report.unreachable_hosts.as_slice() {
         [] => table,
         names => {

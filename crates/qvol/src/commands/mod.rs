@@ -11,6 +11,7 @@ pub mod disk;
 pub mod endpoint;
 pub mod format;
 pub mod host;
+pub mod image;
 pub mod init;
 pub mod join;
 pub mod node;

@@ -88,9 +88,9 @@ struct TargetArgs {
     name: SnapshotSelector,
 }
 
-type SnapshotPath = (VolumeSelector, SnapshotSelector);
+pub type SnapshotPath = (VolumeSelector, SnapshotSelector);
 
-fn parse_path(text: &str) -> Result<SnapshotPath, String> {
+pub fn parse_path(text: &str) -> Result<SnapshotPath, String> {
     let (volume, snapshot) = text.split_once('/').ok_or("expected VOLUME/SNAPSHOT")?;
     Ok((VolumeSelector::parse(volume)?, snapshot.parse()?))
 }

@@ -133,7 +133,9 @@ impl PendingCall {
             VolumeCall::ReconnectGuest(ref name) => {
                 sessions.reconnect_guest(context, replication.get_group(), name).map(|()| true)
             }
-            VolumeCall::ListChanges { .. } => unreachable!("the controller starts a read for it"),
+            VolumeCall::ListChanges { .. } | VolumeCall::ReadSnapshot { .. } => {
+                unreachable!("the controller starts a read for it")
+            }
             VolumeCall::Command(_) => {
                 let outcome = self.command.as_mut()?.advance(context, replication, role, sessions);
                 return Some(outcome.transpose()?.map(Reply::Outcome));
@@ -149,13 +151,11 @@ impl PendingCall {
     }
 }
 
-/// Returns the answer to [`VolumeCall::ListChanges`].
+/// Returns the answer to [`VolumeCall::ListChanges`] or [`VolumeCall::ReadSnapshot`].
 pub(super) fn convert_read_result(result: Result<IoReply, IoError>) -> CallResult {
     match result {
         Ok(IoReply::Changes(extents)) => Ok(Reply::Changes(extents)),
-        Ok(reply) => {
-            Err(CallError::Refused(format!("expected a list of changes, and got {reply:?}")))
-        }
+        Ok(reply) => Ok(Reply::Read(reply)),
         Err(IoError::SnapshotDeleted) => Err(CallError::NotFound),
         Err(error) => Err(CallError::Refused(error.to_string())),
     }

@@ -296,25 +296,38 @@ impl Controller {
     ) {
         match call {
             VolumeCall::ListChanges { snapshot, base, offset } => {
-                self.list_changes(context, Requester::Call { from, token }, snapshot, base, offset)
+                let kind = ReadKind::Changes { base };
+                self.read_snapshot(
+                    context,
+                    Requester::Call { from, token },
+                    snapshot,
+                    kind,
+                    offset..u64::MAX,
+                )
+            }
+            VolumeCall::ReadSnapshot { snapshot, bytes, omits_data } => {
+                let kind = if omits_data { ReadKind::Extents } else { ReadKind::Data };
+                self.read_snapshot(context, Requester::Call { from, token }, snapshot, kind, bytes)
             }
             call => self.calls.add_call(context, &mut self.confirmations, from, token, call),
         }
     }
 
-    fn list_changes(
+    /// An end of `bytes` at `u64::MAX` stands for the snapshot's.
+    fn read_snapshot(
         &mut self,
         context: &mut Context,
         requester: Requester,
         id: SnapshotId,
-        base: SnapshotId,
-        offset: u64,
+        kind: ReadKind,
+        bytes: std::ops::Range<u64>,
     ) {
         let Self { replication, reads, confirmations, .. } = self;
         let config = replication.get_group().get_committed_config();
         if let Some(config) = config.filter(|_| replication.is_serving()) {
             let size_bytes = config.snapshots.find_by_id(id).map_or(0, |it| it.size_bytes);
-            let (kind, bytes) = (ReadKind::Changes { base }, offset..size_bytes.max(offset));
+            let end = if bytes.end == u64::MAX { size_bytes } else { bytes.end };
+            let bytes = bytes.start..end.max(bytes.start);
             let read = ClientRead { requester, snapshot: Some(id), kind, bytes };
             reads.start_client_read(context, replication, confirmations, read);
         }

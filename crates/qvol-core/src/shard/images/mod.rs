@@ -1,40 +1,266 @@
 //! The images of one disk. Each is an ordinary tree of the storage, with a record.
+//! `docs/architecture.md` states the rules, and `journal/images.md` the reasons.
 
-use std::{collections::BTreeMap, ops::Range};
+mod chunks;
+mod fetch;
+mod retention;
+mod scrub;
+mod source;
+mod worker;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
 
 use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
 
-use crate::{Image, ImageId, ImageStatuses, ReplicaId};
+pub(super) use self::worker::ImageWorker;
+use super::{context::Context, records::save_record};
+use crate::{
+    BLOCK_BYTES, CallError, IMAGE_VERSION, Image, ImageContent, ImageId, ImageOrigin, ImageStatus,
+    ImageStatuses, MAX_IMAGE_COUNT, NodeId, RecordKey, ReplicaId, Storage, WalPosition,
+    block::limit_range_count,
+};
+
+const MAX_CORRUPT_RANGE_COUNT: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    /// The tree has the blocks below `next_block`, which `content` summarizes.
+    Copying {
+        next_block: u64,
+        content: ImageContent,
+    },
+    Whole,
+    /// The tree was damaged, so a hole in it may be lost data. A scrub decides by the hash.
+    Suspect,
+    /// That scrub found another hash. All blocks are fetched again, and the tree stays: it may have
+    /// the last copy of some.
+    Recopying {
+        next_block: u64,
+    },
+}
+
+impl Stage {
+    const EMPTY: Self =
+        Self::Copying { next_block: 0, content: ImageContent { hash: 0, data_bytes: 0 } };
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ImageRecord {
+    origin: ImageOrigin,
+    /// Where to look for the origin's volume.
+    volume_nodes: Vec<NodeId>,
+    /// `None` until some disk has the whole image.
+    content: Option<ImageContent>,
+    stage: Stage,
+    /// When a replica last named it or a publication asked for it, in seconds since 1970.
+    used_at: u64,
+}
 
 #[derive(Clone, Debug)]
 struct StoredImage {
-    image: Image,
     tree: ReplicaId,
+    record: ImageRecord,
+    /// Whether the change to [`Stage::Whole`] is durable.
+    is_durable: bool,
+    /// A restart forgets them, and a read or the scrub finds them again.
     corrupt_blocks: RangeSet<u64>,
+    /// As of the last tick.
+    replica_count: usize,
+    /// As `record.used_at`, on the monotonic clock. A start counts as a use.
+    used_at: Duration,
+}
+
+impl StoredImage {
+    fn new(tree: ReplicaId, record: ImageRecord, now: Duration) -> Self {
+        let corrupt_blocks = RangeSet::new();
+        Self { tree, record, is_durable: true, corrupt_blocks, replica_count: 0, used_at: now }
+    }
+
+    fn is_usable(&self) -> bool {
+        self.record.stage == Stage::Whole && self.is_durable
+    }
+
+    fn is_partial(&self) -> bool {
+        matches!(self.record.stage, Stage::Copying { .. })
+    }
+
+    fn get_block_count(&self) -> u64 {
+        self.record.origin.size_bytes.div_ceil(BLOCK_BYTES)
+    }
+
+    /// Returns the length of the prefix in which every hole is a zero block of the image.
+    fn count_trusted_blocks(&self) -> u64 {
+        match self.record.stage {
+            Stage::Copying { next_block, .. } => next_block,
+            Stage::Whole => self.get_block_count(),
+            Stage::Suspect | Stage::Recopying { .. } => 0,
+        }
+    }
+
+    fn add_corrupt_blocks(&mut self, blocks: Range<u64>) {
+        let blocks = blocks.start..blocks.end.min(self.get_block_count());
+        if !blocks.is_empty() {
+            self.corrupt_blocks.insert(blocks);
+            limit_range_count(&mut self.corrupt_blocks, MAX_CORRUPT_RANGE_COUNT);
+        }
+    }
+
+    fn save(&self, storage: &mut impl Storage) {
+        save_record(storage, RecordKey::Image(self.tree), &self.record);
+    }
+
+    fn build_status(&self, storage: &impl Storage) -> ImageStatus {
+        let ImageRecord { origin, content, stage, .. } = &self.record;
+        let block_count = match stage {
+            Stage::Recopying { next_block } => *next_block,
+            _ => self.count_trusted_blocks(),
+        };
+        ImageStatus {
+            origin: origin.clone(),
+            content: content.filter(|_| self.is_usable()),
+            copied_bytes: origin.size_bytes.min(block_count * BLOCK_BYTES),
+            allocated_bytes: storage.get_allocated_bytes(self.tree),
+            corrupt_block_count: self.corrupt_blocks.iter().map(|it| it.end - it.start).sum(),
+            replica_count: self.replica_count,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Images {
     by_id: BTreeMap<ImageId, StoredImage>,
+    /// The trees that become usable at these positions.
+    unsynced: VecDeque<(WalPosition, ReplicaId)>,
     statuses: ImageStatuses,
 }
 
-#[allow(dead_code, reason = "no volume names an image yet")]
 impl Images {
+    /// A crash can separate a record from its tree, at its creation or at its deletion.
+    pub fn open(storage: &mut impl Storage, records: BTreeMap<ReplicaId, ImageRecord>) -> Self {
+        let mut images = Self::default();
+        for (tree, record) in records {
+            let stored = StoredImage::new(tree, record, Duration::ZERO);
+            if storage.get_progress(tree).is_none() {
+                storage.delete_record(RecordKey::Image(tree));
+            } else if let Some(duplicate) =
+                images.by_id.insert(stored.record.origin.get_id(), stored)
+            {
+                delete_tree(storage, duplicate.tree);
+            }
+        }
+        images
+    }
+
     /// Returns the tree of `image`, while it is whole, durable and undamaged. A query's result counts
     /// only if this still returns the same tree at its completion.
     pub fn find_tree(&self, image: &Image) -> Option<ReplicaId> {
-        self.by_id.get(&image.get_id()).filter(|it| it.image == *image).map(|it| it.tree)
+        let stored = self.by_id.get(&image.get_id())?;
+        (stored.is_usable() && stored.record.content == Some(image.content)).then_some(stored.tree)
     }
 
     /// Has `blocks` of the image repaired from another holder.
     pub fn report_corrupt_blocks(&mut self, id: ImageId, blocks: Range<u64>) {
-        if let Some(stored) = self.by_id.get_mut(&id).filter(|_| !blocks.is_empty()) {
-            stored.corrupt_blocks.insert(blocks);
+        if let Some(stored) = self.by_id.get_mut(&id) {
+            stored.add_corrupt_blocks(blocks);
         }
     }
 
+    /// They may be a tick late.
     pub fn get_statuses(&self) -> ImageStatuses {
         self.statuses.clone()
     }
+
+    /// Takes [`crate::StorageEvent::ReplicaDamaged`], which may be about a replica's tree.
+    pub fn handle_damage(
+        &mut self,
+        context: &mut Context,
+        storage: &mut impl Storage,
+        tree: ReplicaId,
+        reason: &str,
+    ) {
+        let Some((&id, stored)) = self.by_id.iter_mut().find(|(_, it)| it.tree == tree) else {
+            return;
+        };
+        tracing::warn!(image = %id, reason, "an image is damaged");
+        if stored.is_partial() {
+            self.delete_image(storage, id);
+        } else {
+            // The record comes first, so that no crash leaves a whole image without its damage.
+            stored.record.stage = Stage::Suspect;
+            stored.save(storage);
+            storage.clear_damage(tree, IMAGE_VERSION);
+        }
+        self.update_statuses(context, storage);
+    }
+
+    fn create_image(
+        &mut self,
+        context: &mut Context,
+        storage: &mut impl Storage,
+        origin: ImageOrigin,
+        content: Option<ImageContent>,
+    ) -> Result<(), CallError> {
+        let host = context.get_host_name(context.id);
+        if self.by_id.len() >= MAX_IMAGE_COUNT {
+            return Err(CallError::Refused(format!(
+                "a disk of host {host} has {MAX_IMAGE_COUNT} images, which is the limit; see `qvol image list`"
+            )));
+        }
+        let tree = ReplicaId(context.rng.u64(..));
+        (storage.create_replica(tree))
+            .map_err(|error| CallError::Refused(format!("host {host}: {error}")))?;
+        storage.commit_entries(tree, IMAGE_VERSION);
+        let (stage, used_at) = (Stage::EMPTY, context.unix_time);
+        let record = ImageRecord { origin, volume_nodes: Vec::new(), content, stage, used_at };
+        let stored = StoredImage::new(tree, record, context.now);
+        stored.save(storage);
+        self.by_id.insert(stored.record.origin.get_id(), stored);
+        Ok(())
+    }
+
+    fn delete_image(&mut self, storage: &mut impl Storage, id: ImageId) {
+        if let Some(stored) = self.by_id.remove(&id) {
+            delete_tree(storage, stored.tree);
+        }
+    }
+
+    /// Its blocks must have the hash of `content`.
+    fn mark_whole(&mut self, storage: &mut impl Storage, id: ImageId, content: ImageContent) {
+        let Some(stored) = self.by_id.get_mut(&id) else { return };
+        (stored.record.stage, stored.record.content) = (Stage::Whole, Some(content));
+        stored.is_durable = false;
+        stored.save(storage);
+        self.unsynced.retain(|(_, tree)| *tree != stored.tree);
+        self.unsynced.push_back((storage.request_sync(), stored.tree));
+    }
+
+    fn finish_syncs(&mut self, context: &mut Context, storage: &impl Storage) {
+        while let Some((_, tree)) =
+            self.unsynced.pop_front_if(|(position, _)| *position <= storage.get_durable_position())
+        {
+            if let Some(stored) = self.by_id.values_mut().find(|it| it.tree == tree) {
+                stored.is_durable = true;
+            }
+            self.update_statuses(context, storage);
+        }
+    }
+
+    pub fn update_statuses(&mut self, context: &mut Context, storage: &impl Storage) {
+        let statuses = Vec::from_iter(self.by_id.values().map(|it| it.build_status(storage)));
+        if *self.statuses != statuses {
+            self.statuses = statuses.into();
+            context.needs_update = true;
+        }
+    }
+}
+
+fn delete_tree(storage: &mut impl Storage, tree: ReplicaId) {
+    storage.delete_replica(tree);
+    storage.delete_record(RecordKey::Image(tree));
+    storage.request_sync();
 }

@@ -70,6 +70,9 @@ impl<S: Storage> ReplicaSet<S> {
                 }
                 self.needs_admission = true;
             }
+            Work::Image { token, chunk, .. } => {
+                self.image_worker.store_chunk(context, &mut self.disk, token, chunk)
+            }
             Work::Import(chunk) => {
                 self.importer.store_chunk(context, &mut self.disk, &mut self.replicas, chunk)
             }

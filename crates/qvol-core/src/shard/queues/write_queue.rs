@@ -14,9 +14,9 @@ use crate::shard::{
     repair::import::ImportChunk,
 };
 use crate::{
-    BLOCK_BYTES, BlockContent, BlockRun, Credit, ENTRY_OVERHEAD_BYTES, Endpoint, LogIndex,
-    Operation, Priority, REQUEST_COST, ReplicaAddress, ReplicaId, ReplicaRequest, Storage,
-    WalPosition, Weight,
+    BLOCK_BYTES, BlockContent, BlockRun, Credit, ENTRY_OVERHEAD_BYTES, Endpoint, ImageChunk,
+    LogIndex, Operation, Priority, REQUEST_COST, ReplicaAddress, ReplicaId, ReplicaRequest,
+    Storage, WalPosition, Weight,
 };
 
 /// Each controller may exceed its credit by one entry. Only hundreds of them at once reach this, or
@@ -36,6 +36,11 @@ pub(crate) enum Work {
     },
     Chunk(ReceivedChunk),
     Import(ImportChunk),
+    Image {
+        token: u64,
+        tree: ReplicaId,
+        chunk: ImageChunk,
+    },
 }
 
 /// A source's answer to a resync's request.
@@ -69,7 +74,8 @@ impl Work {
                 storage.stage_data(address.replica, *first_block, data)
             }
             Self::Request { .. } => true,
-            Self::Chunk(ReceivedChunk { target, runs, .. }) => {
+            Self::Chunk(ReceivedChunk { target, runs, .. })
+            | Self::Image { tree: target, chunk: ImageChunk { runs, .. }, .. } => {
                 let is_running = |run: &&BlockRun| {
                     matches!(&run.content, BlockContent::Data(data)
                         if !storage.stage_data(*target, run.first_block, data))
@@ -147,6 +153,17 @@ impl WriteQueue {
 
     pub fn push_chunk(&mut self, chunk: ReceivedChunk, now: Duration) {
         self.queue.push(build_copy_ticket(&chunk.runs, now), Weight::default(), Work::Chunk(chunk));
+    }
+
+    pub fn push_image_chunk(
+        &mut self,
+        token: u64,
+        tree: ReplicaId,
+        chunk: ImageChunk,
+        now: Duration,
+    ) {
+        let ticket = build_copy_ticket(&chunk.runs, now);
+        self.queue.push(ticket, Weight::default(), Work::Image { token, tree, chunk });
     }
 
     pub fn push_import(&mut self, chunk: ImportChunk, now: Duration) {

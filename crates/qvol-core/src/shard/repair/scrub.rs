@@ -21,11 +21,11 @@ use crate::{
 };
 
 /// No larger than a guest's read, for which a light guest may have to wait too.
-const CHUNK_BYTES: u32 = (MAX_ENTRY_BLOCKS * BLOCK_BYTES) as u32;
+pub(crate) const CHUNK_BYTES: u32 = (MAX_ENTRY_BLOCKS * BLOCK_BYTES) as u32;
 /// A requested scrub's chunks grow up to this while it is below the minimum resync rate.
 const MAX_CHUNK_BYTES: u32 = 4 * CHUNK_BYTES;
 /// The pause before each pass. It keeps the scrubber out of a boot storm, and small hosts idle.
-const PASS_DELAY: Duration = Duration::from_secs(300);
+pub(crate) const PASS_DELAY: Duration = Duration::from_secs(300);
 /// The time that repairs get before their chunk is scanned again.
 const REPAIR_DELAY: Duration = Duration::from_millis(100);
 /// A job stops comparing once its peer has let this many requests in a row time out.
@@ -189,7 +189,7 @@ impl Scrubber {
     }
 }
 
-pub(super) fn build_query(blocks: Range<u64>, max_bytes: u32) -> Query {
+pub(crate) fn build_query(blocks: Range<u64>, max_bytes: u32) -> Query {
     Query::Changes { blocks, excluded_versions: RangeSet::new(), max_bytes, omits_data: false }
 }
 

@@ -3,6 +3,7 @@
 mod commands;
 mod counterexamples;
 mod faults;
+mod images;
 
 use qvol_core::{CommandAction, CommandOutcome, Snapshot};
 use qvol_sim::CallToken;

@@ -1,0 +1,385 @@
+//! Fetches what one image lacks, a chunk at a time: its next blocks, or its corrupt ones.
+
+use std::{ops::Range, time::Duration};
+
+use super::{
+    Stage, StoredImage,
+    chunks::{are_valid_runs, convert_segments, fill_gaps},
+};
+use crate::shard::{
+    context::Context,
+    disk::Disk,
+    repair::throttle::{Direction, Throttle},
+};
+use crate::{
+    BLOCK_BYTES, BlockRun, CallError, CallResult, Endpoint, HostCall, ImageCall, ImageChunk,
+    ImageId, ImageMessage, ImageRead, ImageSource, IoReply, MAX_ENTRY_BLOCKS,
+    MAX_IMAGE_SOURCE_COUNT, Message, NodeId, Reply, Storage, StorageError, VolumeCall,
+    VolumeLocation, timing::from_millis,
+};
+
+pub(super) const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = from_millis(100);
+/// A publication repeats its order more often than this.
+pub(super) const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a failure, the first source gets its next try this much later.
+const FALLBACK_TIME: Duration = Duration::from_secs(10);
+/// While no source helps, so many hosts are asked for their copies in each interval.
+const SEARCH_HOST_COUNT: usize = 16;
+const SEARCH_INTERVAL: Duration = from_millis(250);
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Debug)]
+struct ChunkRequest {
+    token: u64,
+    tree: crate::ReplicaId,
+    /// At the time of the request.
+    stage: Stage,
+    is_repair: bool,
+    blocks: Range<u64>,
+    reserved_bytes: u32,
+    sent_at: Duration,
+    /// Its chunk waits in the write queue.
+    is_answered: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Fetch {
+    /// In order of preference: a publication's, or else the members of the clones here.
+    preferred_sources: Vec<ImageSource>,
+    /// The holders that the search has found.
+    found_sources: Vec<Endpoint>,
+    /// Selects the source. It grows with each failure.
+    source_index: usize,
+    /// Since the last stored chunk.
+    failure_count: usize,
+    failed_at: Duration,
+    ready_at: Duration,
+    pub ordered_at: Option<Duration>,
+    request: Option<ChunkRequest>,
+    /// Repairs go on from here, so that a block which no holder has does not hold up the others.
+    repair_cursor: u64,
+    /// The snapshot's last chunk was zero, so its extents are read next.
+    is_in_hole: bool,
+    search_token: u64,
+    search_count: usize,
+    next_search_at: Duration,
+    /// Why a publication cannot go on here.
+    pub failure: Option<CallError>,
+}
+
+impl StoredImage {
+    /// Returns the blocks to fetch next, and whether they are corrupt ones.
+    fn find_missing_blocks(&self, repair_cursor: u64) -> Option<(Range<u64>, bool)> {
+        if let Stage::Copying { next_block, .. } | Stage::Recopying { next_block } =
+            self.record.stage
+        {
+            return Some((next_block..self.get_block_count(), false));
+        }
+        let later = self.corrupt_blocks.iter().find(|blocks| blocks.end > repair_cursor);
+        let later = later.map(|blocks| blocks.start.max(repair_cursor)..blocks.end);
+        later.or_else(|| self.corrupt_blocks.first().cloned()).map(|blocks| (blocks, true))
+    }
+
+    pub(super) fn needs_blocks(&self) -> bool {
+        self.find_missing_blocks(0).is_some()
+    }
+
+    /// Has the local gateway call the snapshot's controller, which answers with a [`Message::CallReply`].
+    pub(super) fn read_snapshot(
+        &self,
+        context: &mut Context,
+        token: u64,
+        blocks: &Range<u64>,
+        omits_data: bool,
+    ) {
+        let origin = &self.record.origin;
+        let bytes = blocks.start * BLOCK_BYTES..origin.size_bytes.min(blocks.end * BLOCK_BYTES);
+        let call = VolumeCall::ReadSnapshot { snapshot: origin.snapshot, bytes, omits_data };
+        let location = VolumeLocation::new(origin.volume, self.record.volume_nodes.clone());
+        context
+            .send(context.id, Message::Image(ImageMessage::CallVolume { token, location, call }));
+    }
+}
+
+impl Fetch {
+    pub fn is_ordered(&self, context: &Context) -> bool {
+        self.ordered_at.is_some_and(|at| context.get_elapsed(at) < ORDER_TIMEOUT)
+    }
+
+    pub fn set_sources(&mut self, context: &Context, mut sources: Vec<ImageSource>) {
+        sources.truncate(MAX_IMAGE_SOURCE_COUNT);
+        if sources.first() != self.preferred_sources.first()
+            || context.get_elapsed(self.failed_at) > FALLBACK_TIME
+        {
+            self.source_index = 0;
+        }
+        self.preferred_sources = sources;
+    }
+
+    /// Without a publication, the snapshot is the last resort.
+    fn list_sources(&self, context: &Context) -> Vec<ImageSource> {
+        let mut sources = self.preferred_sources.clone();
+        if !self.is_ordered(context) {
+            sources.extend(self.found_sources.iter().copied().map(ImageSource::Shard));
+            sources.extend((self.search_count > 0).then_some(ImageSource::Snapshot));
+        }
+        sources
+    }
+
+    pub fn has_request(&self) -> bool {
+        self.request.is_some()
+    }
+
+    pub fn is_waiting_for(&self, token: u64) -> bool {
+        self.request.as_ref().is_some_and(|request| request.token == token)
+            || self.search_token == token
+    }
+
+    pub fn tick(&mut self, context: &mut Context, id: ImageId) {
+        if self.request.as_ref().is_some_and(|request| {
+            !request.is_answered && context.get_elapsed(request.sent_at) > CHUNK_TIMEOUT
+        }) {
+            self.fail_request(context);
+        }
+        let is_stuck = self.failure_count >= self.list_sources(context).len();
+        if is_stuck && !self.is_ordered(context) && context.now >= self.next_search_at {
+            self.search_holders(context, id);
+        }
+    }
+
+    /// Asks the next hosts after this one. Each pass over all hosts doubles the interval.
+    fn search_holders(&mut self, context: &mut Context, id: ImageId) {
+        let hosts = context.hosts.clone();
+        let ring = hosts.range(context.id..).chain(hosts.range(..context.id)).cycle();
+        let first_index = self.search_count * SEARCH_HOST_COUNT;
+        let nodes = ring.skip(first_index % hosts.len().max(1)).map(|(node, _)| *node);
+        if self.search_count == 0 {
+            self.search_token = context.allocate_token();
+        }
+        for node in nodes.take(SEARCH_HOST_COUNT.min(hosts.len())) {
+            let call = HostCall::Image(ImageCall::Find(id));
+            context.send(node, Message::CallHost { token: self.search_token, call });
+        }
+        self.search_count += 1;
+        let pass_count = first_index / hosts.len().max(SEARCH_HOST_COUNT);
+        self.next_search_at =
+            context.now + MAX_SEARCH_INTERVAL.min(SEARCH_INTERVAL * (1 << pass_count.min(8)));
+    }
+
+    /// Returns the time for which it waits, if only a delay or the throttle holds it back.
+    pub fn request_chunk(
+        &mut self,
+        context: &mut Context,
+        stored: &StoredImage,
+        throttle: &mut Throttle,
+    ) -> Option<Duration> {
+        let (mut blocks, is_repair) = stored.find_missing_blocks(self.repair_cursor)?;
+        let sources = self.list_sources(context);
+        let source = *sources.get(self.source_index.checked_rem(sources.len())?)?;
+        let ready_at = self.ready_at.max(throttle.get_available_time(Direction::Inbound));
+        if ready_at > context.now {
+            return Some(ready_at);
+        }
+        let max_bytes = match source {
+            ImageSource::Shard(_) => u32::MAX,
+            ImageSource::Snapshot => (MAX_ENTRY_BLOCKS * BLOCK_BYTES) as u32,
+        };
+        let max_bytes = throttle.reserve_chunk(Direction::Inbound, context.now, max_bytes, 1);
+        let (token, record) = (context.allocate_token(), &stored.record);
+        match source {
+            ImageSource::Shard(holder) => {
+                let (image, content) = (record.origin.get_id(), record.content);
+                let read = ImageRead { image, content, blocks: blocks.clone(), max_bytes };
+                context.send(holder, Message::Image(ImageMessage::Read { token, read }));
+            }
+            ImageSource::Snapshot => {
+                if !self.is_in_hole {
+                    // A block that no replica has intact fails a whole read.
+                    let block_count =
+                        (u64::from(max_bytes) / BLOCK_BYTES) >> self.failure_count.min(8);
+                    blocks.end = blocks.end.min(blocks.start + block_count.max(1));
+                }
+                stored.read_snapshot(context, token, &blocks, self.is_in_hole);
+            }
+        }
+        self.request = Some(ChunkRequest {
+            token,
+            tree: stored.tree,
+            stage: record.stage,
+            is_repair,
+            blocks,
+            reserved_bytes: max_bytes,
+            sent_at: context.now,
+            is_answered: false,
+        });
+        None
+    }
+
+    /// Turns to the next source, after a delay that grows while all fail.
+    fn fail_request(&mut self, context: &mut Context) {
+        let Some(request) = self.request.take() else { return };
+        let source_count = self.list_sources(context).len().max(1);
+        self.source_index += 1;
+        self.failure_count += 1;
+        self.failed_at = context.now;
+        if self.failure_count.is_multiple_of(source_count) {
+            self.repair_cursor = request.blocks.start + 1;
+            let delay = RETRY_DELAY * (self.failure_count / source_count).min(10) as u32;
+            self.ready_at = context.now + delay + context.draw_jitter(delay);
+        }
+    }
+
+    /// Takes a host's answer to the search, or the controller's to a read of the snapshot.
+    pub fn handle_call_reply(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        throttle: &mut Throttle,
+        (from, token): (NodeId, u64),
+        result: CallResult,
+    ) {
+        if let Ok(Reply::Images(report)) = &result {
+            for (slot, _) in report.copies.iter().filter(|(_, copy)| copy.content.is_some()) {
+                let holder = Endpoint::shard(from, *slot);
+                if holder != context.get_endpoint() && !self.found_sources.contains(&holder) {
+                    self.found_sources.insert(0, holder);
+                    self.found_sources.truncate(MAX_IMAGE_SOURCE_COUNT);
+                    (self.source_index, self.ready_at) =
+                        (self.preferred_sources.len(), context.now);
+                }
+            }
+            return;
+        }
+        let Some(request) = self.request.as_ref().filter(|it| it.token == token && !it.is_answered)
+        else {
+            return;
+        };
+        let blocks = request.blocks.clone();
+        let chunk = match result {
+            Ok(Reply::Read(IoReply::Data(segments))) => {
+                let runs = convert_segments(blocks.start, segments);
+                self.is_in_hole = runs.is_empty();
+                Some(ImageChunk { runs, next_block: blocks.end, content: None })
+            }
+            Ok(Reply::Read(IoReply::Extents(extents))) => {
+                let holes = extents.iter().take_while(|extent| extent.is_zero);
+                let length = holes.fold(0, |sum, hole| hole.length.saturating_add(sum));
+                let next_block = blocks.end.min(blocks.start + length / BLOCK_BYTES);
+                self.is_in_hole = next_block > blocks.start && extents.iter().all(|it| it.is_zero);
+                Some(ImageChunk { runs: Vec::new(), next_block, content: None })
+            }
+            Err(error @ (CallError::NotFound | CallError::Deleted | CallError::Refused(_)))
+                if self.preferred_sources == [ImageSource::Snapshot] =>
+            {
+                self.failure = Some(match error {
+                    CallError::Refused(reason) => CallError::Busy(reason),
+                    error => error,
+                });
+                None
+            }
+            _ => None,
+        };
+        self.handle_chunk(context, disk, throttle, token, chunk);
+    }
+
+    /// Checks a source's answer, and queues it for the disk.
+    pub fn handle_chunk(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        throttle: &mut Throttle,
+        token: u64,
+        chunk: Option<ImageChunk>,
+    ) {
+        let Some(request) = self.request.as_mut().filter(|it| it.token == token && !it.is_answered)
+        else {
+            return;
+        };
+        let Range { start, end } = request.blocks;
+        let chunk = chunk.filter(|ImageChunk { runs, next_block, .. }| {
+            *next_block <= end && are_valid_runs(runs, &(start..*next_block))
+        });
+        let runs = chunk.iter().flat_map(|chunk| &chunk.runs);
+        let bytes = runs.map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
+        throttle.settle_chunk(Direction::Inbound, context.now, request.reserved_bytes, bytes);
+        context.counters.resync_bytes_received += bytes;
+        let Some(mut chunk) = chunk else { return self.fail_request(context) };
+        if !matches!(request.stage, Stage::Copying { .. }) {
+            chunk.runs = fill_gaps(chunk.runs, start..chunk.next_block);
+        }
+        request.is_answered = true;
+        disk.writes.push_image_chunk(token, request.tree, chunk, context.now);
+    }
+
+    /// Stores the chunk of the current request, whose turn at the disk has come.
+    pub fn store_chunk(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        id: ImageId,
+        ImageChunk { runs, next_block, content: source_content }: ImageChunk,
+    ) {
+        let Some(request) = self.request.take() else { return };
+        let Disk { images, storage, .. } = disk;
+        let is_unchanged =
+            |it: &&mut StoredImage| it.tree == request.tree && it.record.stage == request.stage;
+        let Some(stored) = images.by_id.get_mut(&id).filter(is_unchanged) else { return };
+        let is_last = next_block == stored.get_block_count();
+        let mut stage = request.stage;
+        match &mut stage {
+            Stage::Copying { next_block: cursor, content } => {
+                content.add_runs(&runs);
+                *cursor = next_block;
+            }
+            Stage::Recopying { .. } if is_last => stage = Stage::Suspect,
+            Stage::Recopying { next_block: cursor } => *cursor = next_block,
+            Stage::Whole | Stage::Suspect => {}
+        }
+        // A copy stops before the guests' writes would fail.
+        let space = storage.get_space();
+        let lacks_space = stored.is_partial()
+            && (space.is_full || space.free_bytes < space.get_copy_floor_bytes());
+        let result = match runs.is_empty() {
+            true => Ok(()),
+            false if lacks_space => Err(StorageError::NoSpace),
+            false => storage.repair_blocks(stored.tree, runs),
+        };
+        if let Err(error) = result {
+            self.ready_at = context.now + RETRY_DELAY;
+            if error == StorageError::NoSpace {
+                let host = context.get_host_name(context.id);
+                let reason = format!("host {host} has too little disk space for the image");
+                self.failure = Some(CallError::Refused(reason));
+                self.ready_at = context.now + CHUNK_TIMEOUT;
+            }
+            return;
+        }
+        self.failure_count = 0;
+        if request.is_repair {
+            context.counters.blocks_repaired += next_block - request.blocks.start;
+            if next_block > request.blocks.start {
+                stored.corrupt_blocks.remove(request.blocks.start..next_block);
+            }
+            return;
+        }
+        stored.record.content = stored.record.content.or(source_content);
+        match stage {
+            Stage::Copying { content, .. } if is_last => {
+                if stored.record.content.is_none_or(|expected| expected == content) {
+                    return images.mark_whole(storage, id, content);
+                }
+                tracing::error!(image = %id, "a copy of an image lacks its content hash; starting over");
+                images.delete_image(storage, id);
+                self.source_index += 1;
+                self.failed_at = context.now;
+                let reason = "the snapshot's data differs from its published image".to_owned();
+                self.failure = Some(CallError::Busy(reason));
+            }
+            _ => {
+                stored.record.stage = stage;
+                stored.save(storage);
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Decides which images the disk keeps. Replicas are allocated on the same thread, so none can come
+//! to name an image between that decision and the deletion.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{Images, StoredImage};
+use crate::shard::{context::Context, replicas::Replicas};
+use crate::{CallError, CallResult, Image, ImageId, Storage};
+
+/// An image outlives its snapshot by at least this much, so that a clone can be placed on it.
+const MIN_UNUSED_TIME: Duration = Duration::from_secs(60);
+const MAX_UNUSED_TIME: Duration = Duration::from_secs(24 * 3600);
+/// An interrupted publication can resume within this time.
+const MAX_PARTIAL_TIME: Duration = Duration::from_secs(3600);
+/// The record's time of use lags by at most this much.
+const USE_SAVE_INTERVAL: Duration = Duration::from_secs(600);
+/// An unused image's snapshot is checked ever less often, up to this interval.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+
+/// Returns each image that a replica names, with the number of those replicas.
+pub(super) fn list_named_images(replicas: &Replicas) -> BTreeMap<ImageId, (&Image, usize)> {
+    let mut named = BTreeMap::new();
+    for image in replicas.values().filter_map(|replica| replica.record.get_image()) {
+        named.entry(image.get_id()).or_insert((&**image, 0)).1 += 1;
+    }
+    named
+}
+
+impl StoredImage {
+    pub(super) fn record_use(&mut self, context: &Context, storage: &mut impl Storage) {
+        self.used_at = context.now;
+        if context.unix_time.abs_diff(self.record.used_at) > USE_SAVE_INTERVAL.as_secs() {
+            self.record.used_at = context.unix_time;
+            self.save(storage);
+        }
+    }
+
+    fn is_expired(&self, context: &Context) -> bool {
+        let max_time = if self.is_partial() { MAX_PARTIAL_TIME } else { MAX_UNUSED_TIME };
+        context.unix_time.saturating_sub(self.record.used_at)
+            > (max_time + USE_SAVE_INTERVAL).as_secs()
+    }
+}
+
+/// Asks whether the snapshot of an unused image still exists.
+#[derive(Clone, Debug, Default)]
+struct SnapshotCheck {
+    token: u64,
+    next_at: Duration,
+    is_deleted: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Retention {
+    checks: BTreeMap<ImageId, SnapshotCheck>,
+}
+
+impl Retention {
+    /// Creates the images that replicas name and the disk lacks, and frees the unused ones.
+    pub fn tick(
+        &mut self,
+        context: &mut Context,
+        images: &mut Images,
+        storage: &mut impl Storage,
+        replicas: &Replicas,
+    ) {
+        let named = list_named_images(replicas);
+        for (id, (image, _)) in &named {
+            // Only a rollback of the snapshot's whole quorum gives one id another content.
+            let is_other = |it: &StoredImage| {
+                let mut needed = replicas.values().filter_map(|it| it.record.get_image());
+                it.record.content.is_some_and(|own| {
+                    own != image.content
+                        && !needed.any(|it| it.get_id() == *id && it.content == own)
+                })
+            };
+            if images.by_id.get(id).is_some_and(is_other) {
+                images.delete_image(storage, *id);
+            }
+            match images.by_id.get_mut(id) {
+                Some(stored) => _ = stored.record.content.get_or_insert(image.content),
+                // The next tick tries again, and the replica reports that it lacks the image.
+                None => {
+                    _ = images.create_image(
+                        context,
+                        storage,
+                        image.origin.clone(),
+                        Some(image.content),
+                    )
+                }
+            }
+        }
+        let mut freed = Vec::new();
+        for (id, stored) in &mut images.by_id {
+            stored.replica_count = named.get(id).map_or(0, |(_, count)| *count);
+            if stored.replica_count > 0 {
+                stored.record_use(context, storage);
+            }
+            let unused_time = context.get_elapsed(stored.used_at);
+            if unused_time < MIN_UNUSED_TIME {
+                self.checks.remove(id);
+                continue;
+            }
+            let check = self.checks.entry(*id).or_default();
+            if check.is_deleted || stored.is_expired(context) {
+                freed.push(*id);
+            } else if context.now >= check.next_at {
+                let interval = unused_time.min(MAX_CHECK_INTERVAL) / 2;
+                check.next_at = context.now + interval + context.draw_jitter(interval);
+                check.token = context.allocate_token();
+                stored.read_snapshot(context, check.token, &(0..1), true);
+            }
+        }
+        for id in freed {
+            tracing::info!(image = %id, "freeing an unused image");
+            images.delete_image(storage, id);
+        }
+        self.checks.retain(|id, _| images.by_id.contains_key(id));
+    }
+
+    pub fn handle_call_reply(&mut self, token: u64, result: &CallResult) {
+        if matches!(result, Err(CallError::NotFound | CallError::Deleted))
+            && let Some(check) = self.checks.values_mut().find(|check| check.token == token)
+        {
+            check.is_deleted = true;
+        }
+    }
+}

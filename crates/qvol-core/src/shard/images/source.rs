@@ -1,0 +1,128 @@
+//! Answers other disks' requests for the blocks of an image, as far as this disk has them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::shard::{
+    context::Context,
+    disk::{Disk, QueryOwner},
+    repair::{
+        scrub::build_query,
+        throttle::{Direction, Throttle},
+    },
+};
+use crate::{
+    BlockRun, Endpoint, ImageChunk, ImageMessage, ImageRead, Message, QueryResult, ReplicaId,
+    Storage, StorageError, Weight, is_valid_range,
+};
+
+/// Bounds a disk's fan-out. A refused disk asks another holder.
+const MAX_REQUEST_COUNT: usize = 16;
+/// How long a request waits for blocks that this disk is fetching itself.
+const MAX_WAIT_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+struct Request {
+    from: Endpoint,
+    token: u64,
+    read: ImageRead,
+    received_at: Duration,
+}
+
+impl Request {
+    fn send_reply(&self, context: &mut Context, chunk: Option<ImageChunk>) {
+        context.send(self.from, Message::Image(ImageMessage::Chunk { token: self.token, chunk }));
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Source {
+    waiting: Vec<Request>,
+    /// By the key in their [`QueryOwner::Image`].
+    running: BTreeMap<u64, (Request, ReplicaId)>,
+}
+
+impl Source {
+    pub fn add_request(
+        &mut self,
+        context: &mut Context,
+        from: Endpoint,
+        token: u64,
+        read: ImageRead,
+    ) {
+        let request = Request { from, token, read, received_at: context.now };
+        if self.waiting.len() + self.running.len() < MAX_REQUEST_COUNT
+            && is_valid_range(&request.read.blocks)
+        {
+            self.waiting.push(request);
+        } else {
+            request.send_reply(context, None);
+        }
+    }
+
+    /// Returns the time for which a request waits, if only the throttle holds it back.
+    pub fn start_queries(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        throttle: &mut Throttle,
+    ) -> Option<Duration> {
+        let (concurrency, mut deadline) = (disk.get_resync_limits(context).concurrency, None);
+        for mut request in std::mem::take(&mut self.waiting) {
+            let ImageRead { image, content, blocks, max_bytes } = &mut request.read;
+            let stored = disk.images.by_id.get(image).filter(|stored| {
+                content.zip(stored.record.content).is_none_or(|(asked, own)| asked == own)
+                    && (stored.is_partial() || blocks.start < stored.count_trusted_blocks())
+                    && context.get_elapsed(request.received_at) < MAX_WAIT_TIME
+            });
+            let Some((tree, end)) = stored.map(|it| (it.tree, it.count_trusted_blocks())) else {
+                request.send_reply(context, None);
+                continue;
+            };
+            let available_at = throttle.get_available_time(Direction::Outbound);
+            let is_ready = blocks.start < end && self.running.len() < concurrency as usize;
+            if !is_ready || available_at > context.now {
+                deadline = deadline.or(is_ready.then_some(available_at));
+                self.waiting.push(request);
+                continue;
+            }
+            blocks.end = blocks.end.min(end);
+            *max_bytes = throttle.reserve_chunk(Direction::Outbound, context.now, *max_bytes, 1);
+            let (key, query) = (context.allocate_token(), build_query(blocks.clone(), *max_bytes));
+            if disk.start_query(context, tree, Weight::default(), query, QueryOwner::Image(key)) {
+                self.running.insert(key, (request, tree));
+            }
+        }
+        deadline
+    }
+
+    pub fn finish_query(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        throttle: &mut Throttle,
+        key: u64,
+        result: Result<QueryResult, StorageError>,
+    ) {
+        let Some((request, tree)) = self.running.remove(&key) else { return };
+        let ImageRead { image, blocks, max_bytes, .. } = &request.read;
+        let stored = (disk.images.by_id.get_mut(image))
+            .filter(|stored| stored.tree == tree && blocks.end <= stored.count_trusted_blocks());
+        let (Some(stored), Ok(QueryResult::Changes { mut runs, mut next_block })) =
+            (stored, result)
+        else {
+            throttle.settle_chunk(Direction::Outbound, context.now, *max_bytes, 0);
+            return request.send_reply(context, None);
+        };
+        // The chunk ends before a corrupt block, which the receiver then gets from another holder.
+        for corrupt in runs.iter().filter(|run| run.is_corrupt()) {
+            stored.add_corrupt_blocks(corrupt.get_blocks());
+            next_block = next_block.min(corrupt.first_block);
+        }
+        runs.retain(|run| run.first_block < next_block && run.get_data().is_some());
+        let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
+        throttle.settle_chunk(Direction::Outbound, context.now, *max_bytes, bytes);
+        context.counters.resync_bytes_sent += bytes;
+        let chunk = ImageChunk { runs, next_block, content: stored.record.content };
+        request.send_reply(context, (next_block > blocks.start).then_some(chunk));
+    }
+}

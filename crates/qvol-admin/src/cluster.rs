@@ -24,7 +24,7 @@ use crate::{
 
 /// A host that has not answered by then is unreachable. Leaves room for `qvol status` to finish
 /// within 2 s.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A survey outlasts [`STATUS_TIMEOUT`] while answers arrive at most this far apart: the delay is
 /// then this node's own, such as a TLS handshake with each of hundreds of hosts.
 const SURVEY_IDLE_TIMEOUT: Duration = Duration::from_millis(500);

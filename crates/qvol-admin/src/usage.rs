@@ -2,13 +2,19 @@
 
 use std::{cmp::Reverse, num::NonZeroU64};
 
+use futures_util::future::join_all;
 use qvol_core::{
-    HostCall, LimitsChange, Reply, RequestMetrics, VolumeLimits, VolumeStatus, VolumeUsage,
+    Call, HostCall, LimitsChange, NodeId, Reply, RequestMetrics, VolumeId, VolumeLimits,
+    VolumeStatus, VolumeUsage,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, ApiResult, cluster::Cluster, latency::summarize_interval};
+use crate::{
+    ApiError, ApiResult,
+    cluster::{Cluster, STATUS_TIMEOUT},
+    latency::summarize_interval,
+};
 
 /// A null or absent field keeps its value. 0 lifts a limit, or restores the default weight.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -174,18 +180,18 @@ impl TopOrder {
     }
 }
 
-/// Asks every host once, for only its volumes with recent requests.
+/// Asks every host for only its volumes with recent requests.
 pub(crate) async fn build_top(cluster: &Cluster, query: TopQuery) -> ApiResult<TopReport> {
     let hosts = cluster.get_catalog().await?.hosts;
     let nodes = Vec::from_iter(hosts.keys().copied());
-    let mut replies = cluster.ask_hosts(&nodes, HostCall::ListBusyVolumes).await;
+    let call = HostCall::ListBusyVolumes { first_volume: VolumeId::default() };
+    let mut replies = cluster.ask_hosts(&nodes, call).await;
+    let lists = nodes.iter().map(|node| read_busy_volumes(cluster, *node, replies.remove(node)));
     let (mut statuses, mut unreachable_hosts) = (Vec::new(), Vec::new());
-    for (node, host) in hosts.iter() {
-        match replies.remove(node) {
-            Some(Reply::Volumes(volumes)) => {
-                statuses.extend(volumes.into_iter().map(|status| (&host.name, status)));
-            }
-            _ => unreachable_hosts.push(host.name.clone()),
+    for (host, volumes) in hosts.values().zip(join_all(lists).await) {
+        match volumes {
+            Some(volumes) => statuses.extend(volumes.into_iter().map(|it| (&host.name, it))),
+            None => unreachable_hosts.push(host.name.clone()),
         }
     }
     unreachable_hosts.sort();
@@ -200,6 +206,22 @@ pub(crate) async fn build_top(cluster: &Cluster, query: TopQuery) -> ApiResult<T
     let busy_volume_count = volumes.len();
     volumes.truncate(query.count.filter(|count| *count > 0).unwrap_or(usize::MAX));
     Ok(TopReport { volumes, busy_volume_count, host_count: hosts.len(), unreachable_hosts })
+}
+
+/// Returns the volumes in `reply` and in the later pages of `node`, or `None` if one is missing.
+async fn read_busy_volumes(
+    cluster: &Cluster,
+    node: NodeId,
+    mut reply: Option<Reply>,
+) -> Option<Vec<VolumeStatus>> {
+    let mut volumes = Vec::new();
+    while let Some(Reply::Volumes { statuses, next_volume }) = reply {
+        volumes.extend(statuses);
+        let Some(first_volume) = next_volume else { return Some(volumes) };
+        let call = Call::Host(node, HostCall::ListBusyVolumes { first_volume });
+        reply = cluster.call(call, STATUS_TIMEOUT).await.ok();
+    }
+    None
 }
 
 fn describe_volume((controller, status): (&String, VolumeStatus)) -> Option<BusyVolume> {

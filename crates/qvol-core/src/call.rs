@@ -52,7 +52,9 @@ pub enum HostCall {
         scope: StatusScope,
     },
     /// Returns [`Reply::Volumes`]: those controlled here that have recent requests, with brief configs.
-    ListBusyVolumes,
+    ListBusyVolumes {
+        first_volume: VolumeId,
+    },
     /// Returns [`Reply::Replicas`]: those whose [`crate::compute_name_hash`] is one of these.
     FindReplicas(Arc<[u32]>),
     /// Returns [`Reply::Copies`].
@@ -196,7 +198,11 @@ pub enum Reply {
     /// The name's hash and the volume of each.
     Replicas(Vec<(u32, VolumeId)>),
     Volume(Box<VolumeStatus>),
-    Volumes(Vec<VolumeStatus>),
+    /// The list continues at `next_volume`.
+    Volumes {
+        statuses: Vec<VolumeStatus>,
+        next_volume: Option<VolumeId>,
+    },
     Outcome(CommandOutcome),
     Copies(Copies),
     /// Volumes with their names, in id order.

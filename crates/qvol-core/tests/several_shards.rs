@@ -264,31 +264,6 @@ fn no_pattern_of_lost_updates_hides_a_replica() {
 }
 
 #[test]
-fn a_peer_gets_the_volumes_only_of_a_catalog_that_fits_a_message() {
-    for (volume_count, expected_count) in [(100_000, 100_000), (100_001, 0)] {
-        let mut host = Host::new(&[]);
-        let create_entry = |index: u64| {
-            // A replacement in progress lists four hosts.
-            let nodes = Vec::from_iter((0..4).map(|node| NodeId(u64::MAX - node)));
-            let location = VolumeLocation::new(VolumeId(u64::MAX - index), nodes);
-            (format!("{index:0MAX_NAME_LENGTH$}"), location)
-        };
-        let volumes = BTreeMap::from_iter((0..volume_count).map(create_entry)).into();
-        host.run_call(Call::SetCatalog(CatalogCopy { volumes, ..CatalogCopy::default() })).unwrap();
-        let request = Message::GetCatalog { host_digest: 0, volume_digest: Some(0) };
-        host.gateway.handle_message(NodeId(1).into(), request);
-        let Some(Event::Send { message, .. }) = host.gateway.pop_event() else {
-            panic!("the gateway sent no reply");
-        };
-        let Message::Catalog(catalog) = &message else { panic!("the reply is no catalog") };
-        assert_eq!((catalog.hosts.len(), catalog.volumes.len()), (1, expected_count));
-        assert!(message.estimate_bytes() < MAX_MESSAGE_BYTES, "{}", message.estimate_bytes());
-        // JSON is longer than the wire's CBOR, which has the same field names.
-        assert!(serde_json::to_vec(catalog).unwrap().len() < MAX_MESSAGE_BYTES);
-    }
-}
-
-#[test]
 fn a_status_travels_in_pages() {
     let mut host = Host::with_storage(&SLOTS[..1], &create_large_disk(300, 20));
     let (caller, mut call, mut page_lengths) = (NodeId(1), HostCall::GetBriefStatus, Vec::new());

@@ -209,9 +209,17 @@ impl Fleet {
             {
                 None
             }
-            Call::Host(node, HostCall::ListBusyVolumes) => {
+            Call::Host(node, HostCall::ListBusyVolumes { first_volume }) => {
+                // One volume a page.
                 let volumes = self.hosts[node].volumes.iter().filter(|it| it.usage.is_some());
-                Some(Reply::Volumes(volumes.cloned().collect()))
+                let mut volumes =
+                    Vec::from_iter(volumes.filter(|it| it.config.volume >= *first_volume));
+                volumes.sort_by_key(|it| it.config.volume);
+                let next_volume = volumes.get(1).map(|it| it.config.volume);
+                Some(Reply::Volumes {
+                    statuses: volumes.into_iter().take(1).cloned().collect(),
+                    next_volume,
+                })
             }
             Call::Host(node, HostCall::GetListing(_)) => Some(Reply::Listing(
                 self.listings.get(node).cloned().unwrap_or(StoredName::Unknown),

@@ -182,7 +182,9 @@ impl Gateway {
             | HostCall::GetStatusPage { .. } => call
                 .get_status_page()
                 .and_then(|(first, scope)| self.build_status_page(first, &scope)),
-            HostCall::ListBusyVolumes => Some(Reply::Volumes(self.list_busy_volumes())),
+            HostCall::ListBusyVolumes { first_volume } => {
+                Some(self.list_busy_volumes(*first_volume))
+            }
             HostCall::FindReplicas(name_hashes) => self.find_replicas(name_hashes),
             HostCall::ListUnrecordedDeletions { first_volume } => {
                 Some(Reply::Deletions(self.shards.list_unrecorded_deletions(*first_volume)))

@@ -42,7 +42,7 @@ impl Gateway {
             Message::StoredNameFound { name, token, stored } => {
                 self.handle_stored_name(&name, token, stored)
             }
-            Message::Catalog(catalog) => self.handle_catalog(catalog),
+            Message::Catalog(page) => self.handle_catalog(from, *page),
             Message::CallReply { token, result } => match local_slot {
                 Some(slot) => self.shard_calls.handle_reply(context, slot, token, result),
                 None if self.calls.contains_key(&token) => self.finish_call(token, result),
@@ -102,6 +102,7 @@ impl Gateway {
             Message::ForwardedStamps(stamps) => self.record_forwarded_stamps(stamps),
             Message::ControllerStatus(status) => self.record_controller_status(from, *status),
 
+            Message::GetCatalogPage(first_name) => self.answer_page_request(from, first_name),
             Message::GetCatalog { host_digest, volume_digest } => {
                 self.answer_catalog_request(from, host_digest, volume_digest)
             }

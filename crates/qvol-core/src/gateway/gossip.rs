@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use super::Gateway;
 use crate::{
-    CatalogCopy, Endpoint, Heartbeat, Message, NodeId, Stamp, WitnessReport,
+    CatalogPage, Endpoint, Heartbeat, Message, NodeId, Stamp, WitnessReport,
+    discovery::catalog_pages::CatalogDownload,
     timing::{IDLE_LEASE_INTERVAL, IDLE_LEASE_ROUNDS, LEASE_INTERVAL},
 };
 
@@ -19,14 +20,17 @@ const RANDOM_HOST_INTERVAL: Duration = Duration::from_secs(2);
 const RANDOM_HOST_INTERVAL_PER_HOST: Duration = Duration::from_millis(50);
 /// A frontend's random requests keep this many connections open anyway, as links close after 60 s idle.
 const MAX_CONTACTED_HOST_COUNT: usize = 30;
-/// More would not fit in one message with the hosts. The receiver then finds each volume by its name.
-const MAX_SENT_VOLUME_COUNT: usize = 100_000;
+/// The delay between two comparisons of the volumes with a peer's, for each volume. Each may copy all
+/// of them, so this holds a frontend to 1,000 volumes a second.
+const COMPARISON_DELAY_PER_VOLUME: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Gossip {
     pulled_at: Option<Duration>,
     /// The last host table pulled. Its owner may simply be behind, so it is not pulled again.
     pulled_digest: u64,
+    download: CatalogDownload,
+    volumes_compared_at: Duration,
     random_host_asked_at: Duration,
     /// How many hosts a frontend knew when it last contacted all of them.
     contacted_host_count: usize,
@@ -148,13 +152,20 @@ impl Gateway {
             return;
         }
         self.gossip.pulled_at = Some(context.now);
-        let directory = &context.directory;
-        let volume_digest =
-            self.is_taking_volumes_from_peers().then(|| directory.compute_volume_digest());
-        self.context.send(
-            node,
-            Message::GetCatalog { host_digest: directory.get_host_digest(), volume_digest },
-        );
+        let host_digest = context.directory.get_host_digest();
+        let volume_count = context.directory.get_catalog().volumes.len() as u32;
+        let is_comparison_due = context.get_elapsed(self.gossip.volumes_compared_at)
+            >= COMPARISON_DELAY_PER_VOLUME * volume_count;
+        let mut volume_digest = None;
+        if !self.is_taking_volumes_from_peers() {
+            self.gossip.download = CatalogDownload::default();
+        } else if let Some(name) = self.gossip.download.get_next_name() {
+            self.context.send(node, Message::GetCatalogPage(name.clone()));
+        } else if is_comparison_due {
+            self.gossip.volumes_compared_at = context.now;
+            volume_digest = Some(context.directory.compute_volume_digest());
+        }
+        self.context.send(node, Message::GetCatalog { host_digest, volume_digest });
     }
 
     /// A host that has volume locations or reserved names gets their updates from the store.
@@ -208,31 +219,46 @@ impl Gateway {
         volume_digest: Option<u64>,
     ) {
         let directory = &self.context.directory;
-        let mut catalog = CatalogCopy::default();
+        let catalog = directory.get_catalog();
+        let has_other_volumes = !catalog.volumes.is_empty()
+            && volume_digest.is_some_and(|digest| digest != directory.compute_volume_digest());
+        let mut page = match has_other_volumes {
+            true => CatalogPage::new(catalog, String::new()),
+            false => CatalogPage::default(),
+        };
         if host_digest != directory.get_host_digest() {
-            catalog.hosts = directory.get_catalog().hosts.clone();
-            catalog.policy = directory.get_catalog().policy.clone();
+            page.catalog.hosts = catalog.hosts.clone();
+            page.catalog.policy = catalog.policy.clone();
         }
-        if directory.get_catalog().volumes.len() <= MAX_SENT_VOLUME_COUNT
-            && volume_digest.is_some_and(|digest| digest != directory.compute_volume_digest())
-        {
-            catalog = CatalogCopy {
-                hosts: catalog.hosts,
-                policy: catalog.policy,
-                ..directory.get_catalog().clone()
-            };
-        }
-        if !catalog.hosts.is_empty() || !catalog.volumes.is_empty() {
-            self.context.send(from, Message::Catalog(catalog));
+        if has_other_volumes || !page.catalog.hosts.is_empty() {
+            self.context.send(from, Message::Catalog(Box::new(page)));
         }
     }
 
-    pub(super) fn handle_catalog(&mut self, catalog: CatalogCopy) {
-        self.context.directory.merge_policy(&catalog.policy);
-        self.context.directory.merge_hosts(&catalog.hosts);
-        if self.is_taking_volumes_from_peers() && !catalog.volumes.is_empty() {
+    /// A host that has no volumes stays silent, because its page would end the download early.
+    pub(super) fn answer_page_request(&mut self, from: NodeId, first_name: String) {
+        let catalog = self.context.directory.get_catalog();
+        if !catalog.volumes.is_empty() && first_name.len() <= crate::MAX_NAME_LENGTH {
+            let page = CatalogPage::new(catalog, first_name);
+            self.context.send(from, Message::Catalog(Box::new(page)));
+        }
+    }
+
+    pub(super) fn handle_catalog(&mut self, from: NodeId, page: CatalogPage) {
+        self.context.directory.merge_policy(&page.catalog.policy);
+        self.context.directory.merge_hosts(&page.catalog.hosts);
+        self.lookups.is_dirty = true;
+        if !self.is_taking_volumes_from_peers() || !self.gossip.download.is_next_page(&page) {
+            return;
+        }
+        // The reply to a request for the hosts alone looks like an empty catalog.
+        if let Some(catalog) =
+            self.gossip.download.add_page(page).filter(|it| !it.volumes.is_empty())
+        {
             self.context.directory.set_volumes(catalog);
         }
-        self.lookups.is_dirty = true;
+        if let Some(name) = self.gossip.download.get_next_name() {
+            self.context.send(from, Message::GetCatalogPage(name.clone()));
+        }
     }
 }

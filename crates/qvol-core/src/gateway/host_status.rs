@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use super::Gateway;
-use crate::{
-    DiskSpace, HostStatus, Reply, ShardState, StatusScope, VolumeConfig, VolumeId, VolumeStatus,
-};
+use crate::{DiskSpace, HostStatus, Reply, ShardState, StatusScope, VolumeConfig, VolumeId};
 
 /// Of each list that holds configs.
 const MAX_PAGE_CONFIG_COUNT: usize = 256;
@@ -15,13 +13,19 @@ const MAX_PAGE_RECORD_COUNT: usize = 8 << 10;
 const MAX_PAGE_ID_COUNT: usize = 16 << 10;
 
 impl Gateway {
-    pub(super) fn list_busy_volumes(&self) -> Vec<VolumeStatus> {
-        let statuses = self.list_volume_statuses(VolumeId::default(), |_| true);
-        let mut statuses = Vec::from_iter(
-            statuses.filter(|it| it.usage.as_ref().is_some_and(|it| it.totals != it.earlier)),
-        );
+    pub(super) fn list_busy_volumes(&self, first_volume: VolumeId) -> Reply {
+        let statuses = self.list_volume_statuses(first_volume, |_| true);
+        let busy =
+            statuses.filter(|it| it.usage.as_ref().is_some_and(|it| it.totals != it.earlier));
+        let mut statuses = Vec::from_iter(busy.take(MAX_PAGE_CONFIG_COUNT + 1));
+        let limits = [
+            statuses.get(MAX_PAGE_CONFIG_COUNT).map(|status| status.config.volume),
+            find_record_limit(statuses.iter().map(|status| &status.config)),
+        ];
+        let next_volume = limits.into_iter().flatten().filter(|it| *it > first_volume).min();
+        statuses.retain(|it| next_volume.is_none_or(|next_volume| it.config.volume < next_volume));
         statuses.iter_mut().for_each(|status| remove_history(&mut status.config));
-        statuses
+        Reply::Volumes { statuses, next_volume }
     }
 
     /// Returns [`Reply::HostPage`], or [`Reply::Host`] for the last page.

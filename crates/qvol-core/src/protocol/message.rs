@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockRun, BroadcastBatch, CallResult, CatalogCopy, ControllerMessage, Entry, Epoch,
+    BlockRun, BroadcastBatch, CallResult, CatalogPage, ControllerMessage, Entry, Epoch,
     FrontendMessage, GatewayUpdate, Heartbeat, HostCall, IoReply, Location, Member, NameAnswer,
     NodeId, QueryResult, ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, Reply,
     SearchResult, SearchTarget, Segment, SessionAddress, ShardUpdate, StoredName, VolumeCall,
@@ -42,7 +42,9 @@ pub enum Message {
         host_digest: u64,
         volume_digest: Option<u64>,
     },
-    Catalog(CatalogCopy),
+    /// Asks for the page that starts at this name, after one that had it as its `next_name`.
+    GetCatalogPage(String),
+    Catalog(Box<CatalogPage>),
     Locate(VolumeId),
     Location(Location),
     /// Asks a host for its volumes of this name. `token` ties the answer to one lookup.
@@ -225,7 +227,7 @@ impl Message {
                 size_of_val(&**replicas)
             }
             Self::GatewayUpdate(update) => 128 * update.witnesses.len(),
-            Self::Catalog(catalog) => 128 * catalog.hosts.len() + 64 * catalog.volumes.len(),
+            Self::Catalog(page) => 128 * page.catalog.hosts.len() + 64 * page.catalog.volumes.len(),
             Self::CallReply {
                 result: Ok(Reply::Host(status) | Reply::HostPage { status, .. }),
                 ..
@@ -253,6 +255,7 @@ impl Message {
                 | Self::TakeOver(_)
                 | Self::FailOver(_)
                 | Self::GetCatalog { .. }
+                | Self::GetCatalogPage(_)
                 | Self::Locate(_)
                 | Self::FindName { .. }
                 | Self::FindStoredName { .. }

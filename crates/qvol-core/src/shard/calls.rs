@@ -85,7 +85,7 @@ fn run_call(
         | HostCall::GetBriefStatus
         | HostCall::GetNamedStatus(_)
         | HostCall::GetStatusPage { .. }
-        | HostCall::ListBusyVolumes
+        | HostCall::ListBusyVolumes { .. }
         | HostCall::FindReplicas(_)
         | HostCall::ListCopies(_)
         | HostCall::ListUnrecordedDeletions { .. }

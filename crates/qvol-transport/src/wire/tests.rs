@@ -110,11 +110,20 @@ fn malformed_named_frame_is_an_error() {
 /// The gateway bounds these messages by counts, which assume these sizes.
 #[test]
 fn largest_catalog_and_client_record_fit_their_bounds() {
-    let location = VolumeLocation::new(VolumeId(u64::MAX), vec![NodeId(u64::MAX); 7]);
-    let volumes = (0..100_000).map(|index| (format!("{index:MAX_NAME_LENGTH$}"), location.clone()));
-    let volumes = std::sync::Arc::new(volumes.collect());
-    let catalog = Message::Catalog(CatalogCopy { volumes, ..CatalogCopy::default() });
-    let catalog_bytes = encode_frame(&wrap_message(catalog)).len();
+    let members = (0..7).map(|index| Member {
+        host_generation: u32::MAX,
+        ..Member::new(ReplicaId(index), NodeId(!index))
+    });
+    let location = VolumeLocation::from_members(VolumeId(u64::MAX), members);
+    // This covers a name's 16 duplicates, and the abandoned volume or the listed one.
+    let duplicates = (0..MAX_PAGE_NAME_COUNT)
+        .map(|index| (format!("{index:MAX_NAME_LENGTH$}"), vec![location.clone(); 20]));
+    let catalog = CatalogCopy {
+        duplicates: std::sync::Arc::new(duplicates.collect()),
+        ..CatalogCopy::default()
+    };
+    let page = Message::Catalog(Box::new(CatalogPage::new(&catalog, String::new())));
+    let catalog_bytes = encode_frame(&wrap_message(page)).len();
     assert!(catalog_bytes < MAX_MESSAGE_BYTES * 3 / 4, "{catalog_bytes}");
 
     let (text, number) = ("a".repeat(128), u64::MAX);

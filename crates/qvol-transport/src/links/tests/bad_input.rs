@@ -76,7 +76,7 @@ fn bad_frames_and_identities_close_only_their_connection() {
     let (host_hello, frontend_hello) =
         (encode_hello(Hello::for_test(None)), encode_hello(Hello::for_test(Some("x"))));
     let message = encode_message(build_control_message(1));
-    let host_only = encode_message(Message::Catalog(CatalogCopy::default()));
+    let host_only = encode_message(Message::Catalog(Box::default()));
     let from_shard = Envelope {
         weight: Default::default(),
         from: Part::Shard(Slot(0)),

@@ -2,6 +2,7 @@
 
 All variants stay up, and take turns on each load. Cells are medians, with the range in
 parentheses. CPU is in µs for each request, over all nodes, until they are idle again.
+`[KIND]` sums the threads of a kind. `[max:KIND]` is the busiest, which bounds the rate.
 `kernel` is the CPU of all kernel threads, so it needs an idle machine. Each variant takes
 about 3 GB.
 """
@@ -35,6 +36,7 @@ from workloads import (
 )
 
 NODE_COUNT = 3
+THREAD_PREFIX = "thread "
 Figures = dict[str, float]
 
 
@@ -58,6 +60,8 @@ LOADS = {
     "write-16": Load(1, WRITES | {"iodepth": 16}),
     "read-16": Load(1, READS | {"iodepth": 16}),
     "uniform-write": Load(VOLUME_COUNT, WRITES),
+    # Enough volumes to load each of four disks alike.
+    "many-write": Load(24, WRITES),
     "zipf-write": Load(VOLUME_COUNT, WRITES | ZIPF),
     "zipf-read": Load(VOLUME_COUNT, READS),
     "large-write": Load(1, LARGE_WRITES),
@@ -134,6 +138,7 @@ def read_counters(pids: list[int]) -> Figures:
                 kind = "main" if task.name == str(pid) else kind
                 cpu_us, switch_count = read_thread_counters(pid, task.name)
                 counters[f"[{kind}]"] += cpu_us
+                counters[f"{THREAD_PREFIX}{kind} {task.name}"] = cpu_us
                 counters["switches"] += switch_count
     counters["system"] = total_seconds * 1e6 - counters["user"]
     with suppress(OSError):  # A container does not show kernel threads.
@@ -187,12 +192,18 @@ def measure_load(
     result = report["write" if is_write else "read"]
     if result["total_ios"] == 0:
         raise BenchmarkError(f"{system.name} completed no request")
+    costs: Figures = defaultdict(float)
+    for key in end:
+        cost = (end[key] - start[key]) / result["total_ios"]
+        if key.startswith(THREAD_PREFIX):
+            key = f"[max:{key.split()[1]}]"
+        costs[key] = max(costs[key], cost)
     percentiles = result["clat_ns"]["percentile"]
     return {
         "rate": result["iops"],
         "p50": percentiles["50.000000"] / 1e3,
         "p99": percentiles["99.000000"] / 1e3,
-    } | {key: (end[key] - start[key]) / result["total_ios"] for key in end}
+    } | costs
 
 
 def format_value(value: float) -> str:
@@ -207,7 +218,7 @@ def format_runs(runs: list[Figures]) -> str:
     for key in sorted(runs[0], key=lambda key: key.startswith("[")):
         values = [run.get(key, 0) for run in runs]
         median = statistics.median(values)
-        if key.startswith("[") and median < cpu_us / 100:
+        if key.startswith("[") and median < cpu_us / (20 if "max:" in key else 100):
             continue
         cells.append(f"{key}={format_value(median)}")
         if key in ("rate", "p50", "cpu") and len(runs) > 1:

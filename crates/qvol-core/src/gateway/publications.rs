@@ -81,8 +81,6 @@ struct Publication {
     targets: Vec<NodeId>,
     /// The snapshot cannot be read.
     failure: Option<CallError>,
-    /// The tokens of the orders that were unanswered at the last abort, and may overtake its cancellation.
-    aborted_orders: BTreeSet<u64>,
 }
 
 /// The hosts with a whole copy, in the order of their rank.
@@ -115,7 +113,6 @@ impl Publications {
             hosts: BTreeMap::new(),
             targets: Vec::new(),
             failure: None,
-            aborted_orders: BTreeSet::new(),
         });
         publication.waiters.push(Waiter { token, request, deadline: now + PROGRESS_INTERVAL });
         // The others wait for the tick, so that a burst of calls costs one round.
@@ -145,9 +142,6 @@ impl Publications {
         token: u64,
         result: CallResult,
     ) {
-        if let Some(publication) = self.0.values().find(|it| it.aborted_orders.contains(&token)) {
-            return publication.cancel_copy(context, from);
-        }
         let is_awaited = |host: &Host| host.call.is_some_and(|call| call.token == token);
         let mut publications = self.0.values_mut();
         let Some(publication) = publications.find(|it| it.hosts.get(&from).is_some_and(is_awaited))
@@ -228,18 +222,12 @@ impl Publication {
         Holders { content, disks, admitting_disks, nodes }
     }
 
-    fn cancel_copy(&self, context: &mut Context, node: NodeId) {
-        let (token, call) = (context.allocate_token(), HostCall::Image(ImageCall::Cancel(self.id)));
-        context.send(node, Message::CallHost { token, call });
-    }
-
     /// Frees the partial copies, and fails every call.
     fn abort(&mut self, context: &mut Context, error: &CallError) {
         for node in std::mem::take(&mut self.targets) {
-            self.cancel_copy(context, node);
+            let (token, call) = (context.allocate_token(), ImageCall::Cancel(self.id));
+            context.send(node, Message::CallHost { token, call: HostCall::Image(call) });
         }
-        let orders = self.hosts.values().filter_map(|host| host.call.filter(|call| call.is_order));
-        self.aborted_orders = orders.map(|call| call.token).collect();
         for Waiter { token, .. } in std::mem::take(&mut self.waiters) {
             context.events.push_back(Event::CallCompleted { token, result: Err(error.clone()) });
         }
@@ -442,7 +430,8 @@ fn list_sources(
         return Vec::new();
     }
     let holders = (0..holder_count.min(REPLICA_COUNT)).map(|it| (index + it) % holder_count);
-    let fallbacks = parents[parent].into_iter().chain(holders).filter(|it| *it != parent);
+    let holders = holders.filter(|it| *it != parent && Some(*it) != parents[parent]);
+    let fallbacks = parents[parent].into_iter().chain(holders);
     let disks = [parent].into_iter().chain(fallbacks).filter_map(|it| endpoints[it]);
     // The snapshot may have a block that is corrupt on every holder.
     let snapshot = (index == holder_count).then_some(ImageSource::Snapshot);

@@ -274,7 +274,8 @@ fn a_disk_that_fills_is_replaced_or_fails_the_publication() {
     let error = fixture.cluster.publish_image(A, &fixture.request).unwrap_err();
     assert!(error.to_string().contains("too little disk space"), "{error}");
     fixture.cluster.run_for(SECOND);
-    assert_eq!(fixture.list_copies(), NO_HOSTS);
+    assert_eq!(fixture.list_copies(), fixture.check_holders(), "a partial copy remains");
+    assert_eq!([D, E].map(|node| fixture.find_tree(node)), [None; 2]);
     fixture.request.host_count = 4;
     fixture.publish(A);
     assert_eq!(fixture.check_holders(), [A, B, C, F]);

@@ -97,6 +97,8 @@ pub enum HostCall {
     MergePolicy(Arc<ClusterPolicy>),
     /// Overrides the configured limits, across restarts. `None` returns to them.
     SetResyncLimits(Option<ResyncLimits>),
+    /// What a gateway passes on to its shards for [`Self::SetResyncLimits`].
+    StoreResyncOverride(crate::ResyncOverride),
     /// Verifies the volume's replica here now, at the resync rate. Returns when it has started.
     StartScrub(VolumeId),
     /// Writes and syncs a record on each disk. An idle disk's failure is otherwise unnoticed.

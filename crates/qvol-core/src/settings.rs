@@ -62,6 +62,22 @@ pub struct ResyncLimits {
     pub min_rate: ByteSize,
 }
 
+/// The operator's limits for a host. Each disk stores a copy, and the highest `version` applies to all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResyncOverride {
+    /// The unix time of the change, or more. So it also outranks the copy on a disk that is not open.
+    pub version: u64,
+    /// `None` selects the configured limits.
+    pub limits: Option<ResyncLimits>,
+}
+
+impl ResyncOverride {
+    /// Releases before 0.3.0 stored limits without a version.
+    pub(crate) fn is_newer_than(&self, other: &Self) -> bool {
+        (self.version, self.limits.is_some()) > (other.version, other.limits.is_some())
+    }
+}
+
 impl Default for ResyncLimits {
     fn default() -> Self {
         Self { concurrency: 4, max_rate: ByteSize::mib(500), min_rate: ByteSize::mib(16) }

@@ -181,14 +181,27 @@ fn volumes_are_created_and_served_on_one_shard_while_the_other_hangs() {
 fn a_call_to_the_whole_host_succeeds_only_once_every_shard_has_stored_it() {
     let mut host = Host::new(&SLOTS);
     host.set_hung_slot(Some(SLOTS[1]));
-    let configured_limits = host.get_status().resync_limits;
-    let limits = qvol_core::ResyncLimits { concurrency: 9, ..configured_limits };
-    assert_eq!(host.call_host(HostCall::SetResyncLimits(Some(limits))), Err(CallError::Timeout));
+    assert_eq!(host.call_host(HostCall::SyncDisks), Err(CallError::Timeout));
     host.set_hung_slot(None);
-    assert_eq!(host.call_host(HostCall::SetResyncLimits(Some(limits))), Ok(Reply::Done));
-    assert_eq!(host.get_status().resync_limits, limits);
-    assert_eq!(host.call_host(HostCall::SetResyncLimits(None)), Ok(Reply::Done));
-    assert_eq!(host.get_status().resync_limits, configured_limits);
+    assert_eq!(host.call_host(HostCall::SyncDisks), Ok(Reply::Done));
+}
+
+#[test]
+fn a_disk_that_missed_a_change_of_the_resync_limits_gets_it_from_the_others() {
+    let configured = Host::new(&SLOTS).get_status().resync_limits;
+    let [first, second] = [9, 2].map(|concurrency| ResyncLimits { concurrency, ..configured });
+    for limits in [Some(second), None] {
+        let mut host = Host::new(&SLOTS);
+        assert_eq!(host.call_host(HostCall::SetResyncLimits(Some(first))), Ok(Reply::Done));
+        host.set_hung_slot(Some(SLOTS[0]));
+        assert_eq!(host.call_host(HostCall::SetResyncLimits(limits)), Ok(Reply::Done));
+        host.set_hung_slot(None);
+        assert_eq!(host.get_status().resync_limits, limits.unwrap_or(configured));
+        for shard in host.shards.into_values() {
+            let mut restarted = Host::with_storage(&SLOTS[..1], &shard.into_storage());
+            assert_eq!(restarted.get_status().resync_limits, limits.unwrap_or(configured));
+        }
+    }
 }
 
 #[test]

@@ -260,9 +260,7 @@ fn added_disk_is_added_again_with_its_data_after_the_table_and_its_backups_are_l
     check_data(&cluster);
 }
 
-/// An expected failure: each disk stores the limits, and the host has no record of its own.
 #[test]
-#[should_panic(expected = "the added disk has other limits")]
 fn added_disk_has_the_resync_limits_of_its_host() {
     let cluster = TestCluster::start(&["--nodes", "1", "--set", "wal_size=12MiB"]);
     cluster.run(&["host", "resync-limits", "--concurrency", "7"]);

@@ -206,7 +206,19 @@ impl Gateway {
                 }))
             }
             _ => {
+                let mut call = call;
                 match &call {
+                    &HostCall::SetResyncLimits(limits) => {
+                        if let Some(Err(reason)) = limits.map(|limits| limits.validate()) {
+                            let result = Err(CallError::Refused(reason));
+                            return self.context.send(from, Message::CallReply { token, result });
+                        }
+                        let current = &mut self.shards.resync_override;
+                        current.version =
+                            current.version.saturating_add(1).max(self.context.unix_time);
+                        current.limits = limits;
+                        call = HostCall::StoreResyncOverride(*current);
+                    }
                     HostCall::TombstoneVolume(volume) => _ = self.controllers.remove(volume),
                     HostCall::ActivateVolume(config) => {
                         self.record_creator(config.volume, from.node)

@@ -102,7 +102,7 @@ impl Gateway {
                 MAX_PAGE_ID_COUNT + 1,
             ),
             tombstone_counts: self.shards.count_tombstones(),
-            resync_limits: first_disk.map_or(context.settings.resync, |disk| disk.resync_limits),
+            resync_limits: self.shards.resync_override.limits.unwrap_or(context.settings.resync),
             is_replacement_suspended: context.is_replacement_suspended(),
             incidents: self.list_incidents(),
             path_faults: self.context.path_faults.to_vec(),

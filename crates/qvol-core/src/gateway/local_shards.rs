@@ -8,8 +8,8 @@ use std::{
 
 use crate::{
     DiskHeartbeat, DiskInfo, DiskMode, DiskStatus, Epoch, Incarnation, Location, MarkerState,
-    NodeId, ReplicaCondition, ReplicaId, ReplicaStatus, ShardState, ShardUpdate, Slot, StatusScope,
-    TombstoneCounts, VolumeConfig, VolumeId,
+    NodeId, ReplicaCondition, ReplicaId, ReplicaStatus, ResyncOverride, ShardState, ShardUpdate,
+    Slot, StatusScope, TombstoneCounts, VolumeConfig, VolumeId,
     context::Context,
     protocol::updates::{DiskSummary, ReplicaSummary, TombstoneSummary},
 };
@@ -96,6 +96,8 @@ pub(super) struct LocalShards {
     has_new_election: bool,
     /// A disk without an entry is active.
     pub infos: BTreeMap<Slot, DiskInfo>,
+    /// The newest that a shard has published, or that a call has set.
+    pub resync_override: ResyncOverride,
 }
 
 impl LocalShards {
@@ -106,6 +108,7 @@ impl LocalShards {
             partial_views: BTreeMap::new(),
             has_new_election: false,
             infos: BTreeMap::new(),
+            resync_override: ResyncOverride::default(),
         }
     }
 
@@ -150,6 +153,9 @@ impl LocalShards {
         view.next_sequence = Some(update.sequence + 1);
         (view.updated_at, view.shard_time) = (context.now, update.now);
         view.disk = update.disk.clone();
+        if view.disk.resync_override.is_newer_than(&self.resync_override) {
+            self.resync_override = view.disk.resync_override;
+        }
         for id in &update.deleted_replicas {
             view.replicas.remove(id);
         }

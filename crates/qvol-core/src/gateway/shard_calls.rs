@@ -7,8 +7,8 @@ use std::{
 
 use super::local_shards::LocalShards;
 use crate::{
-    CallError, CallResult, Endpoint, HostCall, Message, Reply, Slot, SlotFilter, VolumeId,
-    context::Context, timing::RETRANSMIT_INTERVAL,
+    CallError, CallResult, Endpoint, HostCall, Message, Reply, ShardState, Slot, SlotFilter,
+    VolumeId, context::Context, timing::RETRANSMIT_INTERVAL,
 };
 
 /// Further calls are dropped, and their callers repeat them.
@@ -168,6 +168,14 @@ fn choose_slots(
         }
         HostCall::Image(call) => {
             return super::image_calls::choose_image_slots(context, shards, call);
+        }
+        // The other disks get it from the gateway once they run.
+        HostCall::StoreResyncOverride(_) => {
+            let states = shards.list_states(context).into_iter();
+            states
+                .filter(|(_, state)| *state == ShardState::Running)
+                .map(|(slot, _)| slot)
+                .collect()
         }
         HostCall::SyncSlots(slots) => return Ok(slots.iter().copied().collect()),
         HostCall::DeclareDiskExact { slot, .. } => return Ok([*slot].into()),

@@ -46,6 +46,7 @@ impl Gateway {
             shard_incarnation: self.shards.get_incarnation(slot),
             hosts: context.directory.get_catalog().hosts.clone(),
             policy: context.directory.get_catalog().policy.clone(),
+            resync_override: self.shards.resync_override,
             stopped_volumes: context.incidents.list_stopped_volumes(),
             witnesses,
             is_overloaded: context.is_overloaded,

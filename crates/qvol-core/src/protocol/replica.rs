@@ -51,12 +51,12 @@ pub enum ReplicaRequest {
         query: Query,
         snapshot_sequence: u64,
     },
-    /// A resync target's [`Query::Changes`], which the source admits by `complete_copies`.
+    /// A resync target's [`Query::Changes`], which the source admits by `rank`.
     Scan {
         token: u64,
         commit_index: LogIndex,
         query: Query,
-        complete_copies: u8,
+        rank: ResyncRank,
         snapshot_sequence: u64,
     },
     /// Another member's scrubber asks for the versions of a non-empty prefix of `blocks`.
@@ -121,8 +121,24 @@ pub struct ResyncOrder {
     pub sources: Vec<Member>,
     /// The sources form a quorum with the target. Otherwise each is complete, and one suffices.
     pub is_quorum: bool,
-    /// Volumes with fewer complete copies go first.
+    pub rank: ResyncRank,
+}
+
+/// Both ends of a resync serve the lowest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ResyncRank {
     pub complete_copies: u8,
+    pub kind: ResyncKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum ResyncKind {
+    /// The target is a voter, which has less to copy than a learner.
+    CatchUp,
+    /// The target is a learner, and a voter is unreachable or lost.
+    Rebuild,
+    /// The target is a learner, and every voter is reachable, although it may be full or slow.
+    Move,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

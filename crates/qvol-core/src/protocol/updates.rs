@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
     Counters, DiskSpace, HostInfo, Incarnation, Incident, MarkerState, NodeId, ReplicaId,
-    ReplicaStatus, ResyncLimits, Stamp, TombstoneCounts, VolumeConfig, VolumeId, WitnessedStamp,
+    ReplicaStatus, ResyncOverride, Stamp, TombstoneCounts, VolumeConfig, VolumeId, WitnessedStamp,
 };
 
 /// What has changed in a shard since its previous update. It is sent at least once in each lease
@@ -86,7 +86,7 @@ pub(crate) struct DiskSummary {
     pub marker: MarkerState,
     pub is_hung: bool,
     pub is_pinned: bool,
-    pub resync_limits: ResyncLimits,
+    pub resync_override: ResyncOverride,
     pub counters: Counters,
     pub images: crate::ImageStatuses,
 }
@@ -118,6 +118,7 @@ pub struct GatewayUpdate {
     /// For the names in messages to the operator.
     pub(crate) hosts: Arc<BTreeMap<NodeId, HostInfo>>,
     pub(crate) policy: Arc<crate::ClusterPolicy>,
+    pub(crate) resync_override: ResyncOverride,
     /// The volumes with a violated invariant.
     pub(crate) stopped_volumes: Vec<VolumeId>,
     /// The shard stores these in place of its stamps of the same peers.

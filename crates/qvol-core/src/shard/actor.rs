@@ -329,6 +329,7 @@ impl<S: Storage> Shard<S> {
     fn apply_gateway_update(&mut self, update: GatewayUpdate) {
         let context = &mut self.context;
         context.policy = update.policy;
+        self.set.disk.merge_resync_override(update.resync_override);
         (context.hosts, context.is_overloaded) = (update.hosts, update.is_overloaded);
         context.incidents.set_stopped_elsewhere(update.stopped_volumes);
         context.needs_update |= self.publisher.has_next_page();

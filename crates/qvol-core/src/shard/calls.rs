@@ -92,6 +92,7 @@ fn run_call(
         | HostCall::GetListing(_)
         | HostCall::ChangeDisk(_)
         | HostCall::MergePolicy(_)
+        | HostCall::SetResyncLimits(_)
         | HostCall::CommandReplica(_) => {
             return Err(CallError::NotFound);
         }
@@ -118,14 +119,7 @@ fn run_call(
             declare_copy_exact(context, disk, replicas, boot_number)?
         }
         HostCall::SyncDisks | HostCall::SyncSlots(_) => disk.save_node_record(),
-        HostCall::SetResyncLimits(limits) => {
-            limits
-                .as_ref()
-                .map_or(Ok(()), |limits| limits.validate())
-                .map_err(CallError::Refused)?;
-            disk.record.resync_limits = limits;
-            disk.save_node_record();
-        }
+        HostCall::StoreResyncOverride(other) => disk.merge_resync_override(other),
         HostCall::StartScrub(volume) => {
             // The disk can also hold a pending or a former member of the volume.
             let mut intact = replicas.find_by_volume(volume).filter(|it| it.is_intact()).peekable();

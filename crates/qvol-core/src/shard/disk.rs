@@ -14,12 +14,13 @@ use super::{
     queues::read_queue::ReadQueue,
     queues::write_queue::WriteQueue,
     records::{NodeRecord, save_record},
+    repair::scrub::VersionQuery,
     rollback::{cohorts::Cohorts, witnesses::Witnesses},
 };
 use crate::{
     BlockRun, CohortId, ConfigVersion, DiskMarker, Endpoint, LogIndex, Message, Query, RecordKey,
-    ReplicaAddress, ReplicaId, ResyncLimits, Storage, VolumeConfig, WalIdentity, WalPosition,
-    Weight, protocol::snapshots::SnapshotStateVersion, timing::from_millis,
+    ReplicaAddress, ReplicaId, ResyncLimits, ResyncOverride, Storage, VolumeConfig, WalIdentity,
+    WalPosition, Weight, protocol::snapshots::SnapshotStateVersion, timing::from_millis,
 };
 
 /// Beyond this, a request goes unanswered, and its sender retries or asks another replica.
@@ -87,15 +88,8 @@ pub(super) enum QueryOwner {
         config: Arc<VolumeConfig>,
         tail_runs: Vec<BlockRun>,
     },
-    /// Another replica's scrubber compares its versions, from `first_block` on.
-    Comparison {
-        node: Endpoint,
-        address: ReplicaAddress,
-        token: u64,
-        first_block: u64,
-        complete_index: LogIndex,
-        snapshots: SnapshotStateVersion,
-    },
+    /// Another replica's scrubber compares its versions.
+    Comparison(VersionQuery),
     Clone(Box<CloneRead>),
     Scrubber,
     Confirmer,
@@ -170,6 +164,23 @@ impl<S: Storage> Disk<S> {
 
     pub fn get_resync_limits(&self, context: &Context) -> ResyncLimits {
         self.record.resync_limits.unwrap_or(context.settings.resync)
+    }
+
+    pub fn get_resync_override(&self) -> ResyncOverride {
+        ResyncOverride {
+            version: self.record.resync_limits_version,
+            limits: self.record.resync_limits,
+        }
+    }
+
+    pub fn merge_resync_override(&mut self, other: ResyncOverride) {
+        let is_valid = other.limits.is_none_or(|limits| limits.validate().is_ok());
+        if is_valid && other.is_newer_than(&self.get_resync_override()) {
+            self.record.resync_limits_version = other.version;
+            self.record.resync_limits = other.limits;
+            self.save_node_record();
+            self.storage.request_sync();
+        }
     }
 
     pub fn get_marker(&self) -> Option<&DiskMarker> {

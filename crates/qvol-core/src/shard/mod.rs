@@ -383,24 +383,9 @@ impl<S: Storage> ReplicaSet<S> {
                 };
                 context.send(node, Message::FromReplica(address, reply));
             }
-            Some(QueryOwner::Comparison {
-                node,
-                address,
-                token,
-                first_block,
-                complete_index,
-                snapshots,
-            }) => {
-                let Ok(QueryResult::Changes { runs, next_block }) = result else { return };
-                if let Some(replica) =
-                    self.replicas.get(&address.replica).filter(|it| it.is_intact())
-                {
-                    let mut versions =
-                        VersionList::new(first_block..next_block, complete_index, &runs);
-                    versions.snapshot_sequence = replica.find_result_sequence(snapshots);
-                    let reference = replica.get_import_reference(&self.disk);
-                    let reply = ReplicaReply::Versions { token, versions, reference };
-                    context.send(node, Message::FromReplica(address, reply));
+            Some(QueryOwner::Comparison(query)) => {
+                if let Ok(QueryResult::Changes { runs, next_block }) = result {
+                    query.send_reply(context, &self.disk, &self.replicas, &runs, next_block);
                 }
             }
             Some(QueryOwner::Scrubber) => {

@@ -133,7 +133,7 @@ fn summarize_disk(
             || disk.is_hung(context)
             || disk.storage.is_write_back_failing(),
         is_pinned: disk.is_pinned,
-        resync_limits: disk.get_resync_limits(context),
+        resync_override: disk.get_resync_override(),
         counters: context.counters.clone(),
         images: disk.images.get_statuses(),
     }

@@ -23,7 +23,10 @@ pub(super) struct NodeRecord {
     pub wal_identity: Option<WalIdentity>,
     /// `None` up to version 0.2.0.
     pub cohorts: Option<StoredCohorts>,
+    /// With `resync_limits_version`, a [`crate::ResyncOverride`].
     pub resync_limits: Option<ResyncLimits>,
+    #[serde(default)]
+    pub resync_limits_version: u64,
 }
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ import time
 from harness.blocks import BLOCK_SIZE, GIB, MIB
 from harness.dev_cluster import DevCluster
 from harness.nbd_client import TRIM, WRITE
-from harness.verdicts import check_promise, log_message, register_case
+from harness.verdicts import check_promise, log_message, register_case, wait_until
 
 SECTOR_SIZE = 512
 
@@ -28,11 +28,23 @@ def start_cluster(small_hosts):
     return cluster, cluster.connect_client(timeout=35)
 
 
+def is_full(cluster):
+    return cluster.get_metrics("node3")["qvol_disk_full"]
+
+
+def take_space_until_full(cluster, file_name):
+    with open(cluster.disks["node3"].mount_point / file_name, "wb") as file:
+        while not wait_until(lambda: is_full(cluster), 1.5):
+            os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, MIB // 4)
+
+
 def fill_member(cluster, client):
+    """Writes until node3 is full. If the other two fill first, a file takes the rest of its space."""
     offset = 0
     for _ in range(3):
-        while not cluster.get_metrics("node3")["qvol_disk_full"]:
-            client.try_request(WRITE, offset, b"f" * MIB)
+        while not is_full(cluster):
+            if client.try_request(WRITE, offset, b"f" * MIB) == "ENOSPC":
+                take_space_until_full(cluster, f"filler-{offset}")
             offset += MIB
             time.sleep(0.02)
         time.sleep(4)

@@ -52,25 +52,34 @@ def missed_discard(variant):
     check_promise(received_bytes < 60 * 8 * MIB, f"the resyncs took {received_bytes=}")
 
 
-@register_case("stale_neighbours", "complete_neighbours")
+@register_case("stale_neighbours", "complete_neighbours", "moving_neighbours")
 def rebuild_from_shared_sources(variant):
     """Four full hosts resync from node1 and node2, which are also the sources of a rebuild."""
     rates = {"resync_min_rate": "4MiB", "resync_max_rate": "4MiB"}
     full_hosts = [f"node{number}" for number in range(5, 9)]
     capacities = {f"{host}.capacity": "56MiB" for host in full_hosts}
     cluster = DevCluster(8, {"wal_size": "8MiB", **rates, **capacities})
-    # It would move the full hosts' replicas to node4, which ends their resyncs.
-    cluster.run_cli("rebalance pause")
+    # The rebalancer moves the full hosts' replicas to node4, which ends their resyncs.
+    if variant != "moving_neighbours":
+        cluster.run_cli("rebalance pause")
     cluster.create_volume()
     cluster.fill_volume("node1", 16)
     hosts = {f"{host}-{index}": host for host in full_hosts for index in range(2)}
     for name, host in hosts.items():
         cluster.create_volume(name, ["node1", "node2", host])
     for name in hosts:
-        cluster.fill_volume("node1", 60 if variant == "stale_neighbours" else 4, name)
+        cluster.fill_volume(
+            "node1", 4 if variant == "complete_neighbours" else 60, name
+        )
     cluster.kill_nodes("node3")
     time.sleep(3)
     cluster.retry_cli("volume move disk --from node3 --to node4 --no-wait")
+    start_bytes = cluster.get_metrics("node4")["qvol_resync_received_bytes_total"]
     has_moved = wait_until(lambda: "node3" not in cluster.list_replica_hosts(), 45, 1)
     cluster.try_cli("volume show disk")
     check_promise(has_moved, "the rebuild of 16 MiB did not end in 45 s")
+    end_bytes = cluster.get_metrics("node4")["qvol_resync_received_bytes_total"]
+    check_promise(
+        end_bytes - start_bytes < 48 * MIB,
+        f"node4 received {end_bytes - start_bytes} bytes during a rebuild of 16 MiB",
+    )

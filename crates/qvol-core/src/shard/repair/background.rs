@@ -8,7 +8,7 @@ use crate::shard::{
 };
 use crate::{
     BlockRun, Endpoint, Message, Query, QueryResult, ReplicaAddress, ReplicaReply, ReplicaRequest,
-    Storage,
+    ResyncRank, Storage,
 };
 
 /// A target's request that waits at its source.
@@ -17,8 +17,7 @@ pub(crate) struct QueuedScan {
     from: Endpoint,
     address: ReplicaAddress,
     token: u64,
-    complete_copies: u8,
-    is_learner: bool,
+    rank: ResyncRank,
     next_block: u64,
     request: ReplicaRequest,
 }
@@ -33,30 +32,14 @@ impl<S: Storage> ReplicaSet<S> {
         address: ReplicaAddress,
         request: ReplicaRequest,
     ) {
-        let ReplicaRequest::Scan {
-            token,
-            complete_copies,
-            query: Query::Changes { ref blocks, .. },
-            ..
-        } = request
+        let ReplicaRequest::Scan { token, rank, query: Query::Changes { ref blocks, .. }, .. } =
+            request
         else {
             return;
         };
         let next_block = blocks.start;
-        let config = self.replicas.get(&address.replica).and_then(|it| it.record.config.as_ref());
-        let is_learner = config.is_some_and(|it| it.learners.iter().any(|it| from == (*it).into()));
-        self.scans.push(QueuedScan {
-            from,
-            address,
-            token,
-            complete_copies,
-            is_learner,
-            next_block,
-            request,
-        });
-        self.scans.sort_by_key(|scan| {
-            get_priority(scan.complete_copies, scan.is_learner, scan.next_block)
-        });
+        self.scans.push(QueuedScan { from, address, token, rank, next_block, request });
+        self.scans.sort_by_key(|scan| get_priority(scan.rank, scan.next_block));
         if self.scans.len() > self.disk.get_resync_limits(context).concurrency as usize
             && let Some(QueuedScan { from, address, token, .. }) = self.scans.pop()
         {

@@ -12,7 +12,7 @@ use crate::shard::{
 };
 use crate::{
     BLOCK_BYTES, BlockRun, Lease, Member, Message, Query, ReplicaId, ReplicaReply, ReplicaRequest,
-    ResyncOrder, ResyncStatus, Storage, StorageError, timing::from_millis,
+    ResyncOrder, ResyncRank, ResyncStatus, Storage, StorageError, timing::from_millis,
 };
 
 /// A chunk can wait behind others at a source that is throttled to its minimum rate.
@@ -71,13 +71,14 @@ pub(crate) struct ResyncHistory {
 }
 
 impl Resync {
-    /// Returns the count of complete copies that both ends rank this resync by. One that finds no space
-    /// adds no copy and may never end, so it follows all others, and those with fewer such passes.
-    fn get_ranked_copies(&self, history: &ResyncHistory) -> u8 {
+    /// A resync that finds no space adds no copy and may never end, so it follows all others, and those
+    /// with fewer such passes.
+    fn get_rank(&self, history: &ResyncHistory) -> ResyncRank {
         if self.refused_block.is_none() && history.refused_pass_count == 0 {
-            return self.order.complete_copies;
+            return self.order.rank;
         }
-        MIN_REFUSED_RANK.saturating_add(history.refused_pass_count)
+        let complete_copies = MIN_REFUSED_RANK.saturating_add(history.refused_pass_count);
+        ResyncRank { complete_copies, ..self.order.rank }
     }
 
     /// Returns the members that the next chunk is requested from.
@@ -116,14 +117,10 @@ impl Resync {
     }
 }
 
-/// Lower goes first: the most endangered volume, then a voter, which has less to copy than a learner,
-/// then the resync that is furthest along, so that a few finish soon and not all of them late.
-pub(crate) fn get_priority(
-    complete_copies: u8,
-    is_learner: bool,
-    next_block: u64,
-) -> impl Ord + use<> {
-    (complete_copies, is_learner, std::cmp::Reverse(next_block))
+/// Lower goes first. Of equal ranks that is the resync that is furthest along, so that a few finish soon
+/// and not all of them late.
+pub(crate) fn get_priority(rank: ResyncRank, next_block: u64) -> impl Ord + use<> {
+    (rank, std::cmp::Reverse(next_block))
 }
 
 impl Replica {
@@ -134,8 +131,7 @@ impl Replica {
 
     pub fn get_resync_priority(&self) -> Option<impl Ord + use<>> {
         let resync = self.resync.as_ref()?;
-        let copy_count = resync.get_ranked_copies(&self.resync_history);
-        Some(get_priority(copy_count, self.is_learner(), resync.cursor.next_block))
+        Some(get_priority(resync.get_rank(&self.resync_history), resync.cursor.next_block))
     }
 
     pub fn follow_resync_order(
@@ -226,7 +222,7 @@ impl Replica {
             token,
             commit_index: resync.cursor.commit_index,
             query: Query::Changes { blocks, excluded_versions, max_bytes, omits_data },
-            complete_copies: resync.get_ranked_copies(&self.resync_history),
+            rank: resync.get_rank(&self.resync_history),
             snapshot_sequence,
         };
         for source in resync.get_sources() {

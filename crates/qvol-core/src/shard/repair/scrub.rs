@@ -189,6 +189,38 @@ impl Scrubber {
     }
 }
 
+/// A [`ReplicaRequest::ListVersions`] that the storage is reading, with the replica's state at its start.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct VersionQuery {
+    node: Endpoint,
+    address: ReplicaAddress,
+    token: u64,
+    first_block: u64,
+    complete_index: LogIndex,
+    snapshots: SnapshotStateVersion,
+}
+
+impl VersionQuery {
+    pub fn send_reply(
+        self,
+        context: &mut Context,
+        disk: &Disk<impl Storage>,
+        replicas: &Replicas,
+        runs: &[BlockRun],
+        next_block: u64,
+    ) {
+        let Some(replica) = replicas.get(&self.address.replica).filter(|it| it.is_intact()) else {
+            return;
+        };
+        let mut versions =
+            VersionList::new(self.first_block..next_block, self.complete_index, runs);
+        versions.snapshot_sequence = replica.find_result_sequence(self.snapshots);
+        let reference = replica.get_import_reference(disk);
+        let reply = ReplicaReply::Versions { token: self.token, versions, reference };
+        context.send(self.node, Message::FromReplica(self.address, reply));
+    }
+}
+
 pub(crate) fn build_query(blocks: Range<u64>, max_bytes: u32) -> Query {
     Query::Changes { blocks, excluded_versions: RangeSet::new(), max_bytes, omits_data: false }
 }
@@ -260,17 +292,14 @@ impl Replica {
         blocks: Range<u64>,
     ) {
         if is_valid_range(&blocks) {
-            let first_block = blocks.start;
-            let complete_index = disk.get_indexes(self.id).1;
-            let snapshots = self.get_snapshot_state_version();
-            let owner = QueryOwner::Comparison {
+            let owner = QueryOwner::Comparison(VersionQuery {
                 node,
                 address,
                 token,
-                first_block,
-                complete_index,
-                snapshots,
-            };
+                first_block: blocks.start,
+                complete_index: disk.get_indexes(self.id).1,
+                snapshots: self.get_snapshot_state_version(),
+            });
             // The read queue charges a query its `max_bytes`.
             let range_bytes = (blocks.end - blocks.start) * BLOCK_BYTES;
             let query = build_query(blocks, range_bytes.min(MAX_CHUNK_BYTES.into()) as u32);

@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use super::follower::Follower;
-use crate::{Epoch, LogIndex, Member, ReplicaRequest, ResyncOrder, VolumeConfig, context::Context};
+use crate::{
+    Epoch, LogIndex, Member, REPLICA_COUNT, ReplicaRequest, ResyncKind, ResyncOrder, ResyncRank,
+    VolumeConfig, context::Context,
+};
 
 /// A bit for each index in [`Group::get_followers`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -209,19 +212,25 @@ impl Group {
         };
         let complete = others().filter(|other| other.has_all_writes(context));
         let mut sources = Vec::from_iter(complete.map(Follower::get_member));
-        let complete_copies = sources.len() as u8;
+        let voters = others().filter(|other| self.config.has_voter(other.get_member().replica));
+        let kind = match self.config.has_voter(target.replica) {
+            true => ResyncKind::CatchUp,
+            false if voters.clone().count() < REPLICA_COUNT => ResyncKind::Rebuild,
+            false => ResyncKind::Move,
+        };
+        let rank = ResyncRank { complete_copies: sources.len() as u8, kind };
         if !sources.is_empty() {
             // The controller's own replica serves the reads. The rest spreads a rebuild over the sources.
             sources.sort_by_key(|source| {
                 (source.node == context.id, source.replica.0 ^ target.replica.0)
             });
-            return Some(ResyncOrder { sources, is_quorum: false, complete_copies });
+            return Some(ResyncOrder { sources, is_quorum: false, rank });
         }
-        for voter in others().filter(|other| self.config.has_voter(other.get_member().replica)) {
+        for voter in voters {
             sources.push(voter.get_member());
             let is_source = |member| member == target || sources.contains(&member);
             if self.has_quorum(|other| is_source(other.get_member())) {
-                return Some(ResyncOrder { sources, is_quorum: true, complete_copies });
+                return Some(ResyncOrder { sources, is_quorum: true, rank });
             }
         }
         None

@@ -32,12 +32,10 @@ pub const POLICY_TOKEN_KEY: &str = "policy-token";
 /// What every node syncs.
 pub const CATALOG_PREFIX: &str = "catalog/";
 /// Rewritten with each change under [`CATALOG_PREFIX`], so that nodes poll one key. Holds a random
-/// token, which a slot under [`TOKEN_PREFIX`] keeps for longer.
+/// token, which a key under [`TOKEN_PREFIX`] keeps for longer.
 pub const HEAD_KEY: &str = "catalog/head";
 /// Recent tokens of [`HEAD_KEY`]. A store that lacks one that a node has seen may have been restored.
 pub const TOKEN_PREFIX: &str = "tokens/";
-/// A token that is overwritten before a node checks it costs that node a full sync.
-const TOKEN_SLOT_COUNT: u64 = 4096;
 /// A [`qvol_core::HostInfo`] by host name.
 pub const HOST_PREFIX: &str = "catalog/hosts/";
 /// A [`VolumeRecord`] by volume name.
@@ -61,11 +59,11 @@ pub(crate) fn decode<T: DeserializeOwned>(entry: &Entry) -> Option<T> {
 }
 
 pub(crate) fn get_token_key(token: u64) -> String {
-    format!("{TOKEN_PREFIX}{}", token % TOKEN_SLOT_COUNT)
+    format!("{TOKEN_PREFIX}{token}")
 }
 
 /// Returns the writes that announce a change under [`CATALOG_PREFIX`].
-pub(crate) fn build_head_writes(token: u64) -> [(String, Option<String>); 2] {
+pub fn build_head_writes(token: u64) -> [(String, Option<String>); 2] {
     [HEAD_KEY.into(), get_token_key(token)].map(|key| (key, Some(encode(&token))))
 }
 

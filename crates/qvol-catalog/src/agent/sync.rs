@@ -386,8 +386,8 @@ impl Syncer {
             return Ok(Some(Vec::new()));
         }
         // A restore that no node noticed reuses revisions, so they alone prove nothing.
-        let slot = self.io.get_entry(&get_token_key(cursor.head.token)).await?;
-        if slot.as_ref().and_then(decode) != Some(cursor.head.token) {
+        let token = self.io.get_entry(&get_token_key(cursor.head.token)).await?;
+        if token.as_ref().and_then(decode) != Some(cursor.head.token) {
             return Ok(None);
         }
         // For the same reason, the later revision serves only once the earlier is compacted.

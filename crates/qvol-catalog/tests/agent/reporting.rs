@@ -31,6 +31,24 @@ fn idle_fleet_writes_only_the_lease_and_syncs_incrementally() {
 }
 
 #[test]
+fn thousands_of_changes_between_two_polls_cause_no_full_sync_and_leave_few_tokens() {
+    let mut cluster = Cluster::new(5);
+    cluster.create_volumes(5);
+    cluster.run_for(from_secs(30));
+    cluster.listed_entry_count = 0;
+    for _ in 0..6 {
+        for _ in 0..5000 {
+            let writes = build_head_writes(cluster.rng.u64(..));
+            cluster.write_store(writes.into());
+        }
+        cluster.run_for(from_secs(7));
+    }
+    cluster.run_for(from_secs(60));
+    assert_eq!(cluster.listed_entry_count, 0);
+    assert_eq!(cluster.store.list_values(TOKEN_PREFIX).count(), 4096);
+}
+
+#[test]
 fn status_is_true_30_s_after_the_store_returns_with_5_writes_a_host() {
     for fault in [StoreFault::Down, StoreFault::RejectingWrites] {
         let mut cluster = Cluster::with_options(30, 5, 0);

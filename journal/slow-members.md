@@ -45,8 +45,7 @@ A review ran the same writer on four nodes with the store stalled, data on a dis
 
 ## What is left
 
-- Several bulk writers of one node miss the target. Four wait 109 ms without a fault, and 215, 440, 493, 183 and 110 ms beside a link that is 4, 8, 20, 100 and 1,000 times slower.
-  One volume cannot tell whether its quorum is idle or serves the others, so the rule assumes the latter. A shard that reported its utilization would remove that guess.
+- Several bulk writers of one node miss the target of 100 ms. Four wait 109 ms without a fault, and up to 0.3 s beside a slow link.
 - The rules for a silent member and a slow device stay, and removing them was not tried. A frozen member must cost at most 25 ms, and this rule waits 15 ms twice.
   A slow device is also skipped under writes that never fill a buffer, which leaves it to the volumes that need it.
 - A member that stays slow is resumed every 0.5 s, and each attempt holds the guest again.
@@ -61,13 +60,23 @@ One skip late in a resync that has outlasted `replace_delay` therefore starts a 
 
 ## Sensitivity to timing
 
-9c7a67d5 only let a create return earlier on its controller's own node, which shifts the start of each scenario. Three then failed, and pass on its parent:
+9c7a67d5 only let a create return earlier, which shifts the start of each scenario. Three then failed. `QVOL_SIM_VARIANT` now gives every scenario other seeds and
+another start time, and showed three faults in the rules:
 
-| Scenario | At 9c7a67d5 |
-|---|---|
-| `large_writes_that_wait_for_a_slow_disk_cause_no_takeover` | Seed 1 has four more takeovers after the first 10 s |
-| `overload_alone_causes_no_takeover_skip_or_resync` | One member is skipped |
-| `a_slow_link_costs_four_writers_at_most_400_ms` | 673 ms at a factor of 20 |
+| Scenario | Variants that failed | Cause | Fix |
+|---|---|---|---|
+| `large_writes_that_wait_for_a_slow_disk_cause_no_takeover` | 1 of 8 | An entry stopped counting as progress once any sync of its disk took 0.5 s, and while it waited for its own sync. Useless failovers followed, and then the handovers back | Both count while the disk completes syncs at its recent rate. Counting until it is hung delayed the takeover from a stopped disk by 4 s |
+| `overload_alone_causes_no_takeover_skip_or_resync` | 5 of 8 | A gateway expected the turns of its own 15 volumes at the member, and there were 45 | The credit says how many replicas have a backlog at the disk |
+| `a_slow_link_costs_four_writers_at_most_400_ms` | All exceeded 400 ms, and 6 of 8 exceeded 600 ms | The first volume that was skipped ran at full speed. Its load on the quorum then explained the holds of the other three | A finding is about the member, and applies to all volumes of the gateway |
 
-The commit is reverted, which fixes none of this: the rules hold for the scenarios' timings, and not for all. The causes are not traced. Larger config records once
-raised the last figure to 900 ms in the same way. `resync_admission_protects_bystanders` is similar: seeds 1 to 4 give 2.94, 3.14, 3.10 and 3.06 against its limit of 3.
+The last fix took four attempts. These are the longest waits beside a link that is 8 and 20 times slower, in ms:
+
+| Another volume adopts a finding | Variants | 8 | 20 |
+|---|---|---|---|
+| Never | 8 | 369 to 449 | 269 to 784 |
+| If its write was waiting then | 8 | 280 to 379 | 265 to 561 |
+| At its next hold within 0.5 s | 32 | 259 to 401 | 265 to 676 |
+| Within 1 s, and all resume together | 48 | 259 to 453 | 265 to 290 |
+| **At once, if it has more than the usual backlog** | 48 | 255 to 264 | 265 to 282 |
+
+Any volume that stays out of step recreates the fault. `resync_admission_protects_bystanders` is still sensitive: seeds 1 to 4 gave 2.94, 3.14, 3.10 and 3.06 against its limit of 3.

@@ -92,13 +92,15 @@ impl LatencyEstimator {
 #[derive(Clone, Debug)]
 pub(crate) struct PeerLatencies {
     peers: BTreeMap<Endpoint, [LatencyEstimator; EXCHANGE_COUNT]>,
+    /// When a volume last found each peer to be its bottleneck.
+    bottlenecks: BTreeMap<Endpoint, Duration>,
     /// `failure_timeout`: how long a sample or a timeout describes a peer, and the largest sample.
     lifetime: Duration,
 }
 
 impl PeerLatencies {
     pub fn new(lifetime: Duration) -> Self {
-        Self { peers: BTreeMap::new(), lifetime }
+        Self { peers: BTreeMap::new(), bottlenecks: BTreeMap::new(), lifetime }
     }
 
     pub fn get(&self, peer: impl Into<Endpoint>, exchange: Exchange) -> LatencyEstimator {
@@ -128,6 +130,14 @@ impl PeerLatencies {
 
     pub fn record_timeout(&mut self, peer: impl Into<Endpoint>, exchange: Exchange, now: Duration) {
         self.get_mut(peer.into(), exchange).late_until = now + self.lifetime;
+    }
+
+    pub fn record_bottleneck(&mut self, peer: impl Into<Endpoint>, now: Duration) {
+        self.bottlenecks.insert(peer.into(), now);
+    }
+
+    pub fn find_bottleneck_time(&self, peer: impl Into<Endpoint>) -> Option<Duration> {
+        self.bottlenecks.get(&peer.into()).copied()
     }
 
     /// Takes a message that `peer` repeats every `LEASE_INTERVAL`. The last one came at `previous_at`.
@@ -181,6 +191,7 @@ impl PeerLatencies {
         let is_recent =
             |it: &LatencyEstimator| now < it.fresh_until.max(it.late_until) + self.lifetime * 100;
         self.peers.retain(|_, estimators| estimators.iter().any(is_recent));
+        self.bottlenecks.retain(|_, found_at| now < *found_at + self.lifetime);
     }
 }
 

@@ -252,6 +252,8 @@ pub struct Credit {
     pub service_time: Duration,
     /// The same, with the delay that a saturated storage causes by its own requests.
     pub total_service_time: Duration,
+    /// How many of the shard's replicas use over half of their credit, and so take turns at its disk.
+    pub backlog_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -266,7 +268,8 @@ pub struct ReplicaReport {
     pub accepts_overwrites: bool,
     /// The disk is not keeping up, or has just refused an entry.
     pub is_stalled: bool,
-    /// The highest index that waits for its turn at the disk, or 0.
+    /// The highest index that waits for its turn at the disk or for its sync. It is 0 if there is
+    /// none, the disk makes no progress at its recent rate, or it has just refused an entry.
     pub queued_index: LogIndex,
     pub credit: Credit,
     /// The replica knows of a corrupt block, and no repair or overwrite of it is known to be durable.
@@ -288,7 +291,7 @@ impl ReplicaReport {
     /// Whether entry `index`, unless it is lost or acknowledged, is on a disk that makes progress,
     /// or waits for its turn there.
     pub(crate) fn has_queued(&self, index: LogIndex) -> bool {
-        !self.is_stalled && self.queued_index >= index
+        self.queued_index >= index
     }
 }
 

@@ -257,11 +257,29 @@ impl<S: Storage> Disk<S> {
 
     /// The thread need not block for that, because its I/O is asynchronous.
     pub fn is_hung(&self, context: &Context) -> bool {
+        self.lacks_progress(context, context.settings.failure_timeout * HUNG_TIMEOUT_FACTOR)
+    }
+
+    /// Whether a sync waits, and nothing has become durable for `timeout`.
+    fn lacks_progress(&self, context: &Context, timeout: Duration) -> bool {
         let waiter = self.sync_waiters.front().map(|waiter| (waiter.position, waiter.started_at));
         waiter.into_iter().chain(self.witness_sync).any(|(_, started_at)| {
-            context.get_elapsed(started_at.max(self.last_progress.1))
-                > context.settings.failure_timeout * HUNG_TIMEOUT_FACTOR
+            context.get_elapsed(started_at.max(self.last_progress.1)) > timeout
         })
+    }
+
+    /// Returns [`crate::ReplicaReport::queued_index`].
+    pub fn find_queued_index(&self, context: &Context, replica: ReplicaId) -> Option<LogIndex> {
+        let get_last_index = |waiter: &SyncWaiter| match &waiter.action {
+            AfterSync::Ack { address, indexes, .. } if address.replica == replica => {
+                indexes.last().map(|range| range.end - 1)
+            }
+            _ => None,
+        };
+        let held_index = self.writes.find_held_indexes(replica).map(|indexes| *indexes.end());
+        let index = held_index.or_else(|| self.sync_waiters.iter().rev().find_map(get_last_index));
+        let timeout = STALL_TIMEOUT + 2 * self.writes.get_service_time();
+        index.filter(|_| !self.lacks_progress(context, timeout))
     }
 
     pub fn is_slow(&self, context: &Context) -> bool {

@@ -103,9 +103,7 @@ fn a_cpu_that_is_slow_by_any_factor_costs_at_most_100_ms() {
 }
 
 /// Each writer has a quarter of the rate, so its 16 MiB take four times as long even without a fault.
-/// An expected failure, but only between 400 and 600 ms. See `journal/slow-members.md`.
 #[test]
-#[should_panic(expected = "a write waits over 400 ms")]
 fn a_slow_link_costs_four_writers_at_most_400_ms() {
     let waits = [1, 4, 8, 20, 100, 1000].map(|factor| {
         let (mut cluster, mut guests) = start_writers(Settings::default(), 4);
@@ -113,7 +111,6 @@ fn a_slow_link_costs_four_writers_at_most_400_ms() {
         (factor, measure_longest_wait(&mut cluster, &mut guests, 2 * SECOND))
     });
     println!("factor, longest wait: {waits:.0?}");
-    assert!(waits.iter().all(|(_, wait)| *wait <= 6 * MAX_WAIT));
     assert!(waits.iter().all(|(_, wait)| *wait <= 4 * MAX_WAIT), "a write waits over 400 ms");
 }
 

@@ -100,13 +100,24 @@ pub fn build_options() -> WorldOptions {
     WorldOptions { host_count: 5, frontend_count: 1, is_tracing, ..WorldOptions::default() }
 }
 
+/// Returns `QVOL_SIM_VARIANT`. Each value above 0 gives every scenario other seeds and another start
+/// time, which shows whether it passes only with its own.
+fn get_variant() -> u64 {
+    std::env::var("QVOL_SIM_VARIANT").map_or(0, |text| text.parse().unwrap())
+}
+
 impl Cluster {
     /// The controller starts on A.
     pub fn new(options: WorldOptions, size_bytes: u64) -> Self {
         let third_copy_delay = options.settings.third_copy_delay;
-        let mut world = World::new(options);
+        let variant = get_variant();
+        let mut world =
+            World::new(WorldOptions { seed: options.seed + (variant << 32), ..options });
         world.create_volumes(size_bytes, &[vec![A, B, C]]);
         world.wait_until_healthy(VOLUME);
+        if variant > 0 {
+            world.run_for(Duration::from_micros(fastrand::Rng::with_seed(variant).u64(..250_000)));
+        }
         assert_eq!(world.get_controller(VOLUME), A);
         Self { world, third_copy_delay }
     }

@@ -12,9 +12,10 @@ const MAX_CREDIT_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct CreditPool {
-    /// What each writing replica has of the second half.
-    extra_bytes: BTreeMap<ReplicaId, usize>,
+    /// What each writing replica has of the second half, and whether it has a backlog.
+    extra_bytes: BTreeMap<ReplicaId, (usize, bool)>,
     total_extra_bytes: usize,
+    backlog_count: u32,
 }
 
 impl CreditPool {
@@ -36,13 +37,22 @@ impl CreditPool {
             .min(MAX_CREDIT_BYTES - base_bytes);
         // What was sent under a higher credit goes to no other replica until it is durable.
         let held_bytes = extra_bytes.max(used_bytes.saturating_sub(base_bytes));
-        self.extra_bytes.insert(replica, held_bytes);
+        let has_backlog = 2 * used_bytes > base_bytes + extra_bytes;
+        self.extra_bytes.insert(replica, (held_bytes, has_backlog));
+        self.backlog_count += u32::from(has_backlog);
         self.total_extra_bytes += held_bytes;
         base_bytes + extra_bytes
     }
 
     pub fn release_credit(&mut self, replica: ReplicaId) {
-        self.total_extra_bytes -= self.extra_bytes.remove(&replica).unwrap_or(0);
+        let (bytes, has_backlog) = self.extra_bytes.remove(&replica).unwrap_or_default();
+        self.total_extra_bytes -= bytes;
+        self.backlog_count -= u32::from(has_backlog);
+    }
+
+    /// Returns [`crate::Credit::backlog_count`].
+    pub fn get_backlog_count(&self) -> u32 {
+        self.backlog_count
     }
 }
 

@@ -291,7 +291,12 @@ impl WriteQueue {
             queue_time: queue_time.copied().unwrap_or_default(),
             service_time: self.service_time,
             total_service_time: self.queue.get_service_time(),
+            backlog_count: self.credit_pool.get_backlog_count(),
         }
+    }
+
+    pub fn get_service_time(&self) -> Duration {
+        self.queue.get_service_time()
     }
 
     pub fn get_queue_time(&self, now: Duration) -> Duration {

@@ -24,15 +24,17 @@ pub(super) struct Hold {
     pub queued_at: Duration,
     /// The write latency of the slowest member that does not hold the writes.
     pub quorum_latency: Duration,
+    /// How many volumes have a backlog: those of this gateway, or those at the member if it has more.
+    pub volume_count: usize,
 }
 
 impl Hold {
     /// Returns the idle time that `busy_time` of the quorum explains. Volumes take turns at a
     /// saturated member, so each one's quorum is mostly idle even if all members are equally loaded.
-    fn get_explained_time(&self, busy_time: Duration, volume_count: usize) -> Duration {
+    fn get_explained_time(&self, busy_time: Duration) -> Duration {
         let own_factor = self.quorum_latency.div_duration_f64(LOADED_QUORUM_LATENCY);
         let turn_factor = self.quorum_latency.div_duration_f64(UNLOADED_QUORUM_LATENCY);
-        let other_count = volume_count.saturating_sub(1) as f64;
+        let other_count = self.volume_count.saturating_sub(1) as f64;
         busy_time.mul_f64(
             own_factor.min(MAX_IDLE_FACTOR) + other_count * turn_factor.clamp(1.0, MAX_IDLE_FACTOR),
         )
@@ -55,14 +57,9 @@ impl Default for BottleneckDetector {
 }
 
 impl BottleneckDetector {
-    /// Takes the state from `now` on. `volume_count` volumes of this gateway have a backlog.
+    /// Takes the state from `now` on.
     /// Returns when the member counts as the bottleneck, if `hold` lasts.
-    pub fn update(
-        &mut self,
-        now: Duration,
-        hold: Option<Hold>,
-        volume_count: usize,
-    ) -> Option<Duration> {
+    pub fn update(&mut self, now: Duration, hold: Option<Hold>) -> Option<Duration> {
         if std::mem::replace(&mut self.is_held, hold.is_some()) {
             self.allowance = self.allowance.saturating_sub(now - self.updated_at);
             self.updated_at = now;
@@ -70,9 +67,9 @@ impl BottleneckDetector {
         let hold = hold?;
         let busy_time = now - std::mem::replace(&mut self.updated_at, now);
         // Acknowledgements come in batches, up to two of the quorum's latencies apart.
-        let max_allowance = MAX_EXCESS_IDLE_TIME * volume_count as u32
-            + hold.get_explained_time(2 * hold.quorum_latency, volume_count);
-        let explained_time = hold.get_explained_time(busy_time, volume_count);
+        let max_allowance = MAX_EXCESS_IDLE_TIME * hold.volume_count as u32
+            + hold.get_explained_time(2 * hold.quorum_latency);
+        let explained_time = hold.get_explained_time(busy_time);
         self.allowance = self.allowance.saturating_add(explained_time).min(max_allowance);
         Some((now + self.allowance).max(hold.queued_at + MAX_QUEUE_TIME))
     }

@@ -45,6 +45,8 @@ pub(crate) struct Follower {
     /// The member is stale until it reports being complete through this index.
     pub(super) missed_index: LogIndex,
     pub(super) window: SendWindow,
+    /// When [`Self::fall_behind`] last ran.
+    fell_behind_at: Duration,
 }
 
 impl Follower {
@@ -64,6 +66,7 @@ impl Follower {
             skipped_until: None,
             missed_index: commit_index,
             window: SendWindow::default(),
+            fell_behind_at: Duration::ZERO,
         }
     }
 
@@ -229,6 +232,26 @@ impl Follower {
     pub(super) fn is_blocking(&self, context: &Context) -> bool {
         self.is_following()
             && self.window.is_blocking(get_buffer_limit(context.buffering_volumes.len()))
+    }
+
+    /// Whether the member has more than the usual backlog, and a volume of this gateway has found it
+    /// to be the bottleneck since [`Self::fall_behind`]. The volumes act together: one that no longer
+    /// waits keeps the quorum busy, which would explain the holds of the others.
+    pub(super) fn is_new_bottleneck(&self, context: &Context) -> bool {
+        let is_new = |at| at > self.fell_behind_at && context.get_elapsed(at) < SKIP_DURATION;
+        self.is_following()
+            && self.window.exceeds_usual_buffer(get_buffer_limit(context.buffering_volumes.len()))
+            && context.latencies.find_bottleneck_time(self.member).is_some_and(is_new)
+    }
+
+    /// Opens the buffer of a member that is the bottleneck, or skips it if it has used half of that.
+    pub(super) fn fall_behind(&mut self, context: &mut Context, commit_index: LogIndex) {
+        self.fell_behind_at = context.now;
+        if self.window.is_buffer_full(get_buffer_limit(context.buffering_volumes.len()) / 2) {
+            self.skip(context, commit_index);
+        } else {
+            self.window.keep_buffer_open();
+        }
     }
 
     /// Returns when writes stop waiting for a silent member and fill its buffer instead, and from

@@ -560,25 +560,20 @@ impl Replication {
         queued_at: Option<Duration>,
     ) -> Option<Duration> {
         let hold = queued_at.and_then(|queued_at| self.find_hold(context, queued_at));
-        let deadline =
-            self.bottleneck.update(context.now, hold, context.buffering_volumes.len())?;
-        if deadline > context.now {
-            return Some(deadline);
-        }
-        let limit_bytes = get_buffer_limit(context.buffering_volumes.len());
+        let mut deadline = self.bottleneck.update(context.now, hold);
+        let is_found = deadline.take_if(|deadline| *deadline <= context.now).is_some();
         for index in 0..self.group.get_followers().len() {
-            let follower = &mut self.group.get_followers_mut()[index];
-            if !follower.is_blocking(context) {
-                continue;
+            let follower = &self.group.get_followers()[index];
+            if is_found && follower.is_blocking(context) {
+                context.latencies.record_bottleneck(follower.get_member(), context.now);
             }
-            if follower.window.is_buffer_full(limit_bytes / 2) {
-                follower.skip(context, self.log.get_commit_index());
-            } else {
-                follower.window.keep_buffer_open();
+            if follower.is_new_bottleneck(context) && self.is_dispensable(context, index) {
+                self.group.get_followers_mut()[index]
+                    .fall_behind(context, self.log.get_commit_index());
+                (self.bottleneck, deadline) = (BottleneckDetector::default(), None);
             }
         }
-        self.bottleneck = BottleneckDetector::default();
-        None
+        deadline
     }
 
     fn find_hold(&self, context: &Context, queued_at: Duration) -> Option<Hold> {
@@ -586,10 +581,8 @@ impl Replication {
             it.is_following() && it.is_responsive(context) && it.window.has_credit()
         };
         let followers = self.group.get_followers();
-        let is_held = self.log.is_empty()
-            && followers.iter().any(|it| it.is_blocking(context))
-            && self.group.has_quorum(is_ready);
-        if !is_held {
+        let blocking = followers.iter().find(|it| it.is_blocking(context))?;
+        if !self.log.is_empty() || !self.group.has_quorum(is_ready) {
             return None;
         }
         let get_latency = |it: &Follower| {
@@ -597,7 +590,9 @@ impl Replication {
             mean.max(it.window.get_credit().total_service_time)
         };
         let quorum_latency = followers.iter().filter(|it| is_ready(it)).map(get_latency).max()?;
-        Some(Hold { queued_at, quorum_latency })
+        let backlog_count = blocking.window.get_credit().backlog_count as usize;
+        let volume_count = context.buffering_volumes.len().max(backlog_count);
+        Some(Hold { queued_at, quorum_latency, volume_count })
     }
 
     /// Lets a member that is silent or has a slow device fall behind. Returns whether it is so far

@@ -78,6 +78,10 @@ impl SendWindow {
         self.buffer_bytes > allowed_bytes.clamp(limit_bytes / USUAL_BUFFER_DIVISOR, limit_bytes)
     }
 
+    pub fn exceeds_usual_buffer(&self, limit_bytes: usize) -> bool {
+        self.is_buffer_full(limit_bytes / USUAL_BUFFER_DIVISOR)
+    }
+
     pub fn is_buffer_full(&self, limit_bytes: usize) -> bool {
         self.buffer_bytes > limit_bytes
     }

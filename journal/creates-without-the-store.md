@@ -19,6 +19,6 @@ If the reconciler has cached that record and restarts during the outage, the for
 
 ## Waiting
 
-A node that was not the new volume's controller found it with its next query, on a tick of 50 ms. The controller now sends its location to the node that activated it.
-Waking a create on the controller's own node too was [reverted](slow-members.md#sensitivity-to-timing). A pre-vote that overtakes the activation of its replica is repeated only after 20 ms.
+The creating node found the new volume's controller with its next query, on a tick of 50 ms. The controller now sends its location to the node that activated it.
+A pre-vote that overtakes the activation of its replica is repeated only after 20 ms.
 A delete right after a clean disconnect took 22 to 34 ms before this change, in nine runs with qemu-io on three hosts, so that path is unchanged.

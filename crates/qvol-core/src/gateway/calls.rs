@@ -25,6 +25,12 @@ pub(super) struct OutgoingCall {
     partial_status: Option<Box<HostStatus>>,
 }
 
+impl OutgoingCall {
+    pub fn is_to_volume(&self, volume: VolumeId) -> bool {
+        matches!(&self.call, Call::Volume(location, _) if location.volume == volume)
+    }
+}
+
 impl Gateway {
     /// Answered by [`Event::CallCompleted`], which echoes `token`.
     pub fn start_call(&mut self, token: u64, call: Call, timeout: Duration) {
@@ -121,10 +127,8 @@ impl Gateway {
 
     /// Advances the calls to `volume`, or all calls.
     pub(super) fn advance_calls(&mut self, volume: Option<VolumeId>) {
-        let is_selected = |outgoing: &OutgoingCall| {
-            volume.is_none()
-                || matches!(&outgoing.call, Call::Volume(location, _) if Some(location.volume) == volume)
-        };
+        let is_selected =
+            |outgoing: &OutgoingCall| volume.is_none_or(|it| outgoing.is_to_volume(it));
         let tokens: Vec<u64> = self
             .calls
             .iter()

@@ -13,7 +13,7 @@ pub(super) type Creators = BTreeMap<VolumeId, (NodeId, Duration)>;
 
 impl Gateway {
     pub(super) fn record_creator(&mut self, volume: VolumeId, creator: NodeId) {
-        if creator != self.context.id && self.creators.len() < MAX_CREATOR_COUNT {
+        if self.creators.len() < MAX_CREATOR_COUNT {
             self.creators.insert(volume, (creator, self.context.now));
         }
     }
@@ -23,7 +23,9 @@ impl Gateway {
             && self.controllers.get(&volume).is_some_and(|controller| controller.is_serving())
         {
             self.creators.remove(&volume);
-            self.send_location(creator, volume);
+            if creator != self.context.id || self.calls.values().any(|it| it.is_to_volume(volume)) {
+                self.send_location(creator, volume);
+            }
         }
     }
 

@@ -80,6 +80,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(check_stop))
         .routes(routes!(set_resync_limits))
         .merge(capacity::build_router())
+        .merge(clones::build_router())
         .merge(disks::build_router())
         .merge(snapshots::build_router())
         .merge(images::build_router())
@@ -339,7 +340,7 @@ async fn create_volumes(
     State(service): Shared,
     Body(request): Body<CreateRequest>,
 ) -> JsonResult<Vec<CreateOutcome>> {
-    service.create_volumes(request).await.map(Json)
+    service.create_volumes(request, None).await.map(Json)
 }
 
 /// One volume, with its recent events.

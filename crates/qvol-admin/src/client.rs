@@ -220,6 +220,17 @@ impl Client {
         self.send(Method::POST, &path, Some(request))
     }
 
+    /// Creates nothing until the report's publication is complete, and must be repeated until then.
+    pub fn clone_snapshot(
+        &self,
+        volume: &VolumeSelector,
+        snapshot: &SnapshotSelector,
+        request: &CloneRequest,
+    ) -> ApiResult<CloneReport> {
+        let path = format_volume_path(volume, &format!("/snapshots/{snapshot}/clones"))?;
+        self.send(Method::POST, &path, Some(request))
+    }
+
     pub fn delete_image(&self, id: qvol_core::ImageId) -> ApiResult<BroadcastReport> {
         self.send(Method::DELETE, &format!("/v1/images/{id}"), None::<()>)
     }

@@ -69,7 +69,7 @@ impl ApiError {
         Self { kind: ErrorKind::Refused, message: message.into(), outcome: None }
     }
 
-    pub(crate) fn unavailable(message: impl Into<String>) -> Self {
+    pub fn unavailable(message: impl Into<String>) -> Self {
         Self { kind: ErrorKind::Unavailable, message: message.into(), outcome: None }
     }
 

@@ -184,6 +184,12 @@ impl Service {
         let mut from_majority = std::pin::pin!(async {
             let version = read_confirmed_version(self, volume).await?;
             let found = version.select_snapshot(&volume.name, snapshot)?;
+            if found.is_incomplete {
+                return Err(ApiError::refused(format!(
+                    "{volume}/{snapshot} may lack writes since `qvol volume recover`, so it has no \
+                     image; check the volume, and create another snapshot"
+                )));
+            }
             let origin = ImageOrigin {
                 volume: found.volume_id,
                 snapshot: found.id,
@@ -217,6 +223,21 @@ impl Service {
             Some(error) => Err(error),
             None => from_majority.await,
         }
+    }
+
+    pub(crate) async fn describe_publication(
+        &self,
+        request: &PublishRequest,
+        progress: &PublishProgress,
+    ) -> ApiResult<PublicationReport> {
+        let catalog = self.cluster.get_catalog().await?;
+        let holders = progress.holders.iter().filter_map(|(node, _)| catalog.hosts.get(node));
+        Ok(PublicationReport {
+            subject: (&request.origin).into(),
+            is_complete: progress.image.is_some(),
+            copied_bytes: progress.copied_bytes,
+            hosts: BTreeSet::from_iter(holders.map(|host| host.name.clone())).into_iter().collect(),
+        })
     }
 
     /// Advances the publication for at most half a second.
@@ -321,12 +342,5 @@ async fn publish_image(
     }
     let request = PublishRequest { host_count, ..service.resolve_image(&volume, &snapshot).await? };
     let progress = service.advance_publication(&request).await?;
-    let catalog = service.cluster.get_catalog().await?;
-    let holders = progress.holders.iter().filter_map(|(node, _)| catalog.hosts.get(node));
-    Ok(Json(PublicationReport {
-        subject: (&request.origin).into(),
-        is_complete: progress.image.is_some(),
-        copied_bytes: progress.copied_bytes,
-        hosts: BTreeSet::from_iter(holders.map(|host| host.name.clone())).into_iter().collect(),
-    }))
+    service.describe_publication(&request, &progress).await.map(Json)
 }

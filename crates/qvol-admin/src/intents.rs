@@ -1,11 +1,11 @@
 //! The requests that go through the catalog. Most become intents, which its reconciler finishes.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use qvol_catalog::{
     IntentError, Operation, OperationReply, OperationResult, StoreHealth, StoreState, VolumeSpec,
 };
-use qvol_core::{Call, CallError, NameKind, VolumeCall, VolumeSelector};
+use qvol_core::{Call, CallError, Image, NameKind, VolumeCall, VolumeSelector};
 
 use crate::{latency::get_unix_time, service::Service, *};
 
@@ -16,7 +16,12 @@ const RESIZE_TIMEOUT: Duration = Duration::from_secs(8);
 const INTENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Service {
-    pub async fn create_volumes(&self, request: CreateRequest) -> ApiResult<Vec<CreateOutcome>> {
+    /// With an `image` they are its clones.
+    pub async fn create_volumes(
+        &self,
+        request: CreateRequest,
+        image: Option<Arc<Image>>,
+    ) -> ApiResult<Vec<CreateOutcome>> {
         let CreateRequest { names, generate_names, size_bytes, nodes, allow_oversize } = request;
         if !(1..=MAX_CREATE_BATCH).contains(&names.len()) || nodes.len() > qvol_core::REPLICA_COUNT
         {
@@ -32,6 +37,7 @@ impl Service {
             name: name.clone(),
             size_bytes,
             nodes: nodes.clone(),
+            image: image.clone(),
         });
         let results =
             self.catalog.create_volumes(specs.collect(), generate_names, CREATE_TIMEOUT).await?;

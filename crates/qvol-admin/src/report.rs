@@ -202,6 +202,9 @@ pub struct VolumeReport {
     pub limits: Option<crate::LimitsReport>,
     /// Null if the controller did not answer, or has had no request recently.
     pub usage: Option<crate::UsageReport>,
+    /// Null unless the volume is a clone.
+    #[serde(default)]
+    pub image: Option<crate::ImageSubject>,
     /// Oldest first.
     #[serde(default)]
     pub snapshots: Vec<crate::SnapshotReport>,

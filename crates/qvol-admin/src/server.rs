@@ -49,6 +49,7 @@ pub async fn serve(options: ServerOptions) -> io::Result<()> {
         credentials: options.credentials.clone(),
         seeds: options.seeds,
         latency: LatencyHistory::default(),
+        spreading_images: Default::default(),
         held_origins: Default::default(),
         status_cache: StatusCache::default(),
     });

@@ -16,5 +16,6 @@ pub struct Service {
     pub seeds: Vec<crate::Seed>,
     pub latency: LatencyHistory,
     pub status_cache: StatusCache,
+    pub spreading_images: crate::clones::SpreadingImages,
     pub held_origins: crate::images::HeldOrigins,
 }

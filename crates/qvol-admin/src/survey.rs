@@ -216,6 +216,7 @@ impl Survey {
             failed_read_count: controller.map_or(0, |status| status.failed_read_count),
             limits: Some(config.limits.into()),
             usage: controller.and_then(|status| status.usage.as_deref()).map(UsageReport::from),
+            image: config.image.as_ref().map(|image| (&image.origin).into()),
             snapshots: SnapshotReport::list_all(config, controller),
             events: Vec::new(),
         };
@@ -352,6 +353,7 @@ impl Survey {
             failed_read_count: 0,
             limits: None,
             usage: None,
+            image: None,
             snapshots: Vec::new(),
             events: Vec::new(),
         };

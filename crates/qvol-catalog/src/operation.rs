@@ -1,6 +1,8 @@
 //! What an operator can ask of the catalog.
 
-use qvol_core::{Command, CommandOutcome, LogIndex, VolumeId, VolumeLocation};
+use std::sync::Arc;
+
+use qvol_core::{Command, CommandOutcome, Image, LogIndex, VolumeId, VolumeLocation};
 use serde::{Deserialize, Serialize};
 
 /// The most volumes that one [`Operation::CreateVolumes`] takes.
@@ -14,6 +16,9 @@ pub struct VolumeSpec {
     /// and free space, so one name puts a replica on the guest's host.
     #[serde(default)]
     pub nodes: Vec<String>,
+    /// Makes the volume a clone. Only the hosts that have published this image get a replica.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub image: Option<Arc<Image>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

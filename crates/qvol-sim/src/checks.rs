@@ -159,17 +159,19 @@ impl World {
         for block in &blocks {
             match &block.content {
                 BlockContent::Data(data) => {
-                    stored
-                        .extend(decode_sectors(&data.bytes, block.first_block * SECTORS_PER_BLOCK));
+                    let first_sector = block.first_block * SECTORS_PER_BLOCK;
+                    stored.extend(decode_sectors(&data.bytes, first_sector).map(Some));
                 }
-                BlockContent::Zero => stored.extend([0; SECTORS_PER_BLOCK as usize]),
+                BlockContent::Zero => {
+                    let is_from_image = block.version == 0 && config.image.is_some();
+                    stored.extend([(!is_from_image).then_some(0); SECTORS_PER_BLOCK as usize])
+                }
                 BlockContent::Corrupt | BlockContent::Unreadable => {
                     panic!("every copy of block {} is corrupt", block.first_block)
                 }
             }
         }
         let sectors = get_sectors(&region, size_bytes / SECTOR_SIZE);
-        let expected = stored.into_iter().take(sectors.clone().count()).map(Some).collect();
         let node = self.get_controller(volume);
         let client = match snapshot {
             Some(snapshot) => self.add_snapshot_client(node, volume, snapshot),
@@ -177,6 +179,11 @@ impl World {
         };
         let request = self.check_success(client, Access::Read, sectors);
         self.remove_client(client);
-        assert_eq!(self.get_request(request).outcome, Some(Outcome::Read(expected)));
+        let Some(Outcome::Read(values)) = &self.get_request(request).outcome else {
+            unreachable!("the read has succeeded")
+        };
+        // `check_history` compares what comes from an image with the parent's writes.
+        let expected = stored.into_iter().zip(values).map(|(stored, value)| stored.or(*value));
+        assert_eq!(*values, Vec::from_iter(expected));
     }
 }

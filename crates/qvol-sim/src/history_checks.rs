@@ -21,9 +21,18 @@ impl World {
         self.history.commands.list_all().for_each(|command| self.check_command(command));
     }
 
-    /// Returns the volume's writes. A recovered volume starts with every acknowledged write that its
-    /// source stored, unless the source is in doubt or a revert may have undone it, and with any of the others.
+    /// Returns the volume's writes. A clone starts with those of its snapshot, also after a recovery.
     pub(crate) fn list_writes(&self, volume: VolumeIndex) -> Vec<BoundedWrite<'_>> {
+        let mut writes = self.list_own_writes(volume);
+        if let Some((parent, snapshot)) = self.find_parent(volume) {
+            writes.extend(self.list_snapshot_writes(parent, snapshot));
+        }
+        writes
+    }
+
+    /// A recovered volume starts with every acknowledged write that its source stored, unless the
+    /// source is in doubt or a revert may have undone it, and with any of the others.
+    fn list_own_writes(&self, volume: VolumeIndex) -> Vec<BoundedWrite<'_>> {
         let mut writes =
             Fencing::new(&self.history, self.get_volume(volume).id).list_bounded_writes();
         if let Some(origin) = self.get_volume(volume).origin {
@@ -31,7 +40,7 @@ impl World {
                 self.history.commands.list_effective(self.get_volume(origin.volume).id);
             let is_source_intact = !self.ledger.get_doubts().contains_key(&origin.source)
                 && !commands.any(|command| matches!(command.kind, CommandKind::Revert(_)));
-            let inherited = self.list_writes(origin.volume).into_iter();
+            let inherited = self.list_own_writes(origin.volume).into_iter();
             let inherited = inherited.filter(|write| write.request.ticks.start < origin.tick);
             writes.extend(inherited.map(|BoundedWrite { request, deadline, is_certain }| {
                 let is_stored = request.get_blocks().all(|block| {

@@ -27,19 +27,27 @@ enum Command {
         /// By default three seeds in eight run on the engine.
         #[arg(long)]
         storage: Option<Storage>,
-        /// Also creates, reads, deletes and reverts to snapshots.
-        #[arg(long)]
-        snapshots: bool,
+        #[command(flatten)]
+        features: Features,
     },
     /// Runs one seed, and prints every fault, message and request to standard error.
     Replay {
         seed: u64,
         #[arg(long)]
         storage: Option<Storage>,
-        /// Also creates, reads, deletes and reverts to snapshots.
-        #[arg(long)]
-        snapshots: bool,
+        #[command(flatten)]
+        features: Features,
     },
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct Features {
+    /// Also creates, reads, deletes and reverts to snapshots.
+    #[arg(long)]
+    snapshots: bool,
+    /// The same, and clones them.
+    #[arg(long)]
+    clones: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -50,8 +58,12 @@ enum Storage {
     Engine,
 }
 
-fn build_plan(seed: u64, storage: Option<Storage>, has_snapshots: bool, is_tracing: bool) -> Plan {
-    let mut plan = if has_snapshots { Plan::with_snapshots(seed) } else { Plan::new(seed) };
+fn build_plan(seed: u64, storage: Option<Storage>, features: Features, is_tracing: bool) -> Plan {
+    let mut plan = match features {
+        Features { clones: true, .. } => Plan::with_clones(seed),
+        Features { snapshots: true, .. } => Plan::with_snapshots(seed),
+        _ => Plan::new(seed),
+    };
     if let Some(storage) = storage {
         plan.world.storage = match storage {
             Storage::Model => StorageKind::Model,
@@ -82,10 +94,11 @@ fn print_totals(summaries: &[Summary]) {
         sum(|summary| summary.recovery_count),
     );
     println!(
-        "{} snapshots, {} reads of them, and {} reverts",
+        "{} snapshots, {} reads of them, {} reverts and {} clones",
         sum(|summary| summary.snapshot_count),
         sum(|summary| summary.snapshot_read_count),
         sum(|summary| summary.revert_count),
+        sum(|summary| summary.clone_count),
     );
     let mut delays: Vec<_> =
         summaries.iter().filter_map(|summary| summary.writable_after).collect();
@@ -112,16 +125,16 @@ fn main() -> ExitCode {
                 return ExitCode::FAILURE;
             }
         }
-        Command::Replay { seed, storage, snapshots } => {
-            print_totals(&[run_plan(build_plan(seed, storage, snapshots, true))])
+        Command::Replay { seed, storage, features } => {
+            print_totals(&[run_plan(build_plan(seed, storage, features, true))])
         }
-        Command::Run { first_seed, seed_count, storage, snapshots } => {
+        Command::Run { first_seed, seed_count, storage, features } => {
             std::panic::set_hook(Box::new(|_| {}));
             let seeds: Vec<u64> = (first_seed..first_seed.saturating_add(seed_count)).collect();
             let mut summaries = Vec::new();
             // In batches, so that failures appear before a long run ends.
             let run_batch =
-                |batch| run_seeds(batch, |seed| build_plan(seed, storage, snapshots, false));
+                |batch| run_seeds(batch, |seed| build_plan(seed, storage, features, false));
             for result in seeds.chunks(BATCH_SIZE).flat_map(run_batch) {
                 match result {
                     Ok(summary) => summaries.push(summary),

@@ -80,7 +80,11 @@ impl World {
     }
 
     /// Returns the writes that `snapshot` may hold in `volume`, which may have inherited it.
-    fn list_snapshot_writes(&self, volume: VolumeIndex, id: SnapshotId) -> Vec<BoundedWrite<'_>> {
+    pub(crate) fn list_snapshot_writes(
+        &self,
+        volume: VolumeIndex,
+        id: SnapshotId,
+    ) -> Vec<BoundedWrite<'_>> {
         let create = self.history.commands.find_creation(id);
         let origin = self.get_volume(volume).origin;
         let is_incomplete = self.list_configs(volume).any(|config| {

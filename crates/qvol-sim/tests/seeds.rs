@@ -55,6 +55,13 @@ fn seeds_pass_with_snapshots() {
     assert!(get_mean(|summary| summary.snapshot_read_count) > 100.0);
 }
 
+#[test]
+fn seeds_pass_with_clones() {
+    let summaries = check_plans(&Vec::from_iter(0..FIXED_SEED_COUNT / 8), Plan::with_clones);
+    let clone_count: u64 = summaries.iter().map(|summary| summary.clone_count).sum();
+    assert!(clone_count > summaries.len() as u64, "only {clone_count} clones");
+}
+
 /// A start from an older checkpoint brought back the versions of a forgotten range.
 #[test]
 fn seed_that_once_failed_with_snapshots_passes() {

@@ -197,6 +197,12 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
 fn validate_spec(spec: &VolumeSpec) -> Result<(), String> {
     validate_name(&spec.name)?;
     validate_size(spec.size_bytes)?;
+    if let Some(image) = spec.image.as_ref().filter(|it| it.origin.size_bytes > spec.size_bytes) {
+        return Err(format!(
+            "invalid size of {} bytes for clone {}: its snapshot has {} bytes, and a clone cannot be smaller",
+            spec.size_bytes, spec.name, image.origin.size_bytes
+        ));
+    }
     spec.nodes.iter().try_for_each(|name| validate_name(name))?;
     if spec.nodes.len() > REPLICA_COUNT || BTreeSet::from_iter(&spec.nodes).len() < spec.nodes.len()
     {
@@ -396,9 +402,7 @@ impl Request<'_> {
         // A batch gets here late, and still survives a survey that a busy host answered slowly.
         let mut retry_count = 0;
         loop {
-            let Err(cause) =
-                context.surveyor.state.borrow().check_placement(&spec.nodes, spec.size_bytes)
-            else {
+            let Err(cause) = context.surveyor.state.borrow().check_placement(spec) else {
                 return Ok(());
             };
             let is_overdue = context.io.get_time() >= deadline && retry_count >= 3;

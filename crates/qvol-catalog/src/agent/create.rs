@@ -114,6 +114,15 @@ pub(super) async fn place_volume(
         check_surveyed_hosts(context).await?;
     }
 
+    // Unlike a host, an image that has been freed does not return.
+    if spec.image.is_some() && !is_first_attempt(context, intent) {
+        let placement = context.surveyor.state.borrow().check_placement(spec);
+        if let Err(cause) = placement {
+            let message = format!("cannot place clone {}: {cause}. Clone it again", spec.name);
+            return remove_intent(context, intent, Err(IntentError::Refused(message))).await;
+        }
+    }
+
     let (first, last) = intent.get_volume_range(&spec.name).into_inner();
     let volume = VolumeId(context.io.rng.borrow_mut().u64(first.0..=last.0));
     let members = create_pending_replicas(context, spec, volume).await?;
@@ -159,11 +168,8 @@ pub(super) async fn create_pending_replicas(
     spec: &VolumeSpec,
     volume: VolumeId,
 ) -> Result<Vec<Member>, Failure> {
-    let nodes = context.surveyor.state.borrow_mut().choose_hosts(
-        &spec.nodes,
-        spec.size_bytes,
-        &mut context.io.rng.borrow_mut(),
-    );
+    let nodes =
+        context.surveyor.state.borrow_mut().choose_hosts(spec, &mut context.io.rng.borrow_mut());
     let nodes = nodes.map_err(Failure::Cluster)?;
     let required_bytes = get_required_bytes(spec.size_bytes);
     let create_replica = async |&node: &NodeId| {
@@ -171,7 +177,12 @@ pub(super) async fn create_pending_replicas(
             .io
             .call_host(
                 node,
-                HostCall::CreateReplica { volume, required_bytes, is_learner: false, image: None },
+                HostCall::CreateReplica {
+                    volume,
+                    required_bytes,
+                    is_learner: false,
+                    image: spec.image.clone(),
+                },
             )
             .await
         {
@@ -250,6 +261,7 @@ pub(super) fn build_first_config(
 ) -> VolumeConfig {
     let mut config = VolumeConfig::new(volume, name, spec.size_bytes, members.to_vec());
     let is_named = |it: &&Member| spec.nodes.iter().any(|name| NodeId::from_name(name) == it.node);
+    config.image = spec.image.clone();
     config.pinned_replicas = members.iter().filter(is_named).map(|it| it.replica).collect();
     config
 }

@@ -10,16 +10,16 @@ use std::{
 
 use futures::{StreamExt, lock::Mutex, stream};
 use qvol_core::{
-    COORDINATED_SAMPLE_COUNT, CatalogCopy, ClusterPolicy, DiskLoad, HostInfo, HostStatus, NodeId,
-    PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeLocation, choose_host,
+    COORDINATED_SAMPLE_COUNT, CatalogCopy, ClusterPolicy, DiskLoad, HostInfo, HostStatus, Image,
+    ImageId, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeLocation, choose_host,
 };
 
 use super::{
     io::{CALL_TIMEOUT, Failure, Io},
     volume_index::{ReportSource, VolumeIndex},
 };
-use crate::STORE_TIMEOUT;
 use crate::records::{HostReport, VolumeRecord};
+use crate::{STORE_TIMEOUT, VolumeSpec};
 
 /// Bounds the memory that replies take.
 const MAX_CONCURRENT_CALL_COUNT: usize = 128;
@@ -50,6 +50,8 @@ struct Observation {
     load: DiskLoad,
     /// What a new volume may take of the disk that has most.
     max_available_bytes: u64,
+    /// Those with a whole copy on a disk that has room for a new volume.
+    images: BTreeSet<ImageId>,
     refused_at: Option<Duration>,
     /// This node has placed a replica here since the last answer, which the next may not count yet.
     has_new_replica: bool,
@@ -67,6 +69,10 @@ impl Observation {
         self.reachability == Reachability::Reachable
             && !self.is_draining
             && self.max_available_bytes >= get_required_bytes(size_bytes).max(1)
+    }
+
+    fn lacks_image(&self, image: Option<&Image>) -> bool {
+        image.is_some_and(|image| !self.images.contains(&image.get_id()))
     }
 
     fn is_awaited(&self) -> bool {
@@ -195,10 +201,14 @@ impl Survey {
         self.hosts.entry(node).and_modify(|observation| observation.refused_at = Some(now));
     }
 
-    /// Returns why `pinned` and the other hosts cannot hold a new volume now.
-    pub fn check_placement(&self, pinned: &[String], size_bytes: u64) -> Result<(), String> {
-        for name in pinned {
+    /// Returns why the hosts cannot hold the new volume now.
+    pub fn check_placement(&self, spec: &VolumeSpec) -> Result<(), String> {
+        let (size_bytes, image) = (spec.size_bytes, spec.image.as_deref());
+        for name in &spec.nodes {
             let problem = match self.hosts.get(&NodeId::from_name(name)) {
+                Some(it) if it.is_eligible(size_bytes) && it.lacks_image(image) => {
+                    "has no copy of the image on a disk with free space"
+                }
                 Some(observation) if observation.is_eligible(size_bytes) => continue,
                 None => "is unknown",
                 Some(observation) if observation.is_draining => "is draining",
@@ -210,12 +220,13 @@ impl Survey {
             return Err(format!("host {name} {problem}"));
         }
         let eligible =
-            self.hosts.values().filter(|observation| observation.is_eligible(size_bytes));
+            self.hosts.values().filter(|it| it.is_eligible(size_bytes) && !it.lacks_image(image));
         match eligible.take(REPLICA_COUNT).count() {
             REPLICA_COUNT => Ok(()),
             count => Err(format!(
                 "a volume needs {REPLICA_COUNT} hosts that are reachable, not draining and not \
-                 full, and {count} of the {} known hosts qualify",
+                 full{}, and {count} of the {} known hosts qualify",
+                if image.is_some() { ", with a copy of its image" } else { "" },
                 self.hosts.len()
             )),
         }
@@ -223,15 +234,15 @@ impl Survey {
 
     pub fn choose_hosts(
         &mut self,
-        pinned: &[String],
-        size_bytes: u64,
+        spec: &VolumeSpec,
         rng: &mut fastrand::Rng,
     ) -> Result<Vec<NodeId>, String> {
-        self.check_placement(pinned, size_bytes)?;
-        let mut nodes: Vec<_> = pinned.iter().map(|name| NodeId::from_name(name)).collect();
+        self.check_placement(spec)?;
+        let (size_bytes, image) = (spec.size_bytes, spec.image.as_deref());
+        let mut nodes: Vec<_> = spec.nodes.iter().map(|name| NodeId::from_name(name)).collect();
         while nodes.len() < REPLICA_COUNT {
             nodes.push(
-                self.choose_next_host(&nodes, &[], size_bytes, rng)
+                self.choose_next_host(&nodes, &[], size_bytes, image, rng)
                     .ok_or("too few hosts qualify")?,
             );
         }
@@ -245,16 +256,21 @@ impl Survey {
         Ok(nodes)
     }
 
-    /// Picks a host that is not in `excluded`, for one more replica of a volume on `nodes`.
+    /// Picks a host that is not in `excluded`, for one more replica of a volume on `nodes`. It has
+    /// a copy of `image`, which a learner does not need.
     pub fn choose_next_host(
         &self,
         nodes: &[NodeId],
         excluded: &[NodeId],
         size_bytes: u64,
+        image: Option<&Image>,
         rng: &mut fastrand::Rng,
     ) -> Option<NodeId> {
         let eligible = self.hosts.iter().filter(|(node, observation)| {
-            observation.is_eligible(size_bytes) && !nodes.contains(node) && !excluded.contains(node)
+            observation.is_eligible(size_bytes)
+                && !observation.lacks_image(image)
+                && !nodes.contains(node)
+                && !excluded.contains(node)
         });
         let has_alternative = eligible.clone().any(|(_, it)| it.refused_at.is_none());
         let eligible = eligible.filter(|(_, it)| !has_alternative || it.refused_at.is_none());
@@ -302,6 +318,11 @@ impl Survey {
                 .list_active_disks()
                 .map(|disk| disk.space.get_available_bytes(false))
                 .fold(0, u64::max),
+            images: (status.list_active_disks())
+                .filter(|disk| disk.space.get_available_bytes(false) >= MAX_REQUIRED_BYTES)
+                .flat_map(|disk| disk.images.iter().filter(|image| image.content.is_some()))
+                .map(|image| image.origin.get_id())
+                .collect(),
             refused_at: observation.refused_at.filter(|at| now < *at + REFUSAL_TIMEOUT),
             has_new_replica: false,
             is_draining: observation.is_draining,
@@ -391,6 +412,7 @@ impl Surveyor {
                 is_being_asked: false,
                 load: DiskLoad::default(),
                 max_available_bytes: 0,
+                images: BTreeSet::new(),
                 refused_at: None,
                 has_new_replica: false,
                 pending_volumes: BTreeMap::new(),

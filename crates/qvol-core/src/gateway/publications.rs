@@ -242,6 +242,9 @@ impl Publication {
         let copies = self.targets.iter().filter(|node| !holders.nodes.contains(node));
         let copies = copies.filter_map(|node| self.hosts.get(node)?.get_copy());
         let partial_bytes: u64 = copies.map(|(_, copy)| copy.copied_bytes).sum();
+        let copies = self.hosts.values().flat_map(|host| &host.report).flat_map(|it| &it.copies);
+        let replica_count =
+            copies.map(|(_, copy)| copy.replica_count).fold(0, usize::saturating_add);
         let mut is_refused = false;
         let usable = self.hosts.iter().filter(|(node, host)| {
             let is_down = host.is_silent(context.now)
@@ -273,6 +276,7 @@ impl Publication {
                     Ok(Reply::Publication(PublishProgress {
                         image: content.map(|content| Image { origin: request.origin, content }),
                         holders: holders.admitting_disks.clone(),
+                        replica_count,
                         copied_bytes: size_bytes.min(
                             whole_bytes.saturating_add(partial_bytes) / total_count.max(1) as u64,
                         ),

@@ -111,6 +111,8 @@ pub struct PublishProgress {
     pub image: Option<Image>,
     /// The disks that have a whole copy and admit a replica, as their hosts reported in the last seconds.
     pub holders: Vec<(NodeId, Slot)>,
+    /// The sum of [`ImageStatus::replica_count`] in those reports.
+    pub replica_count: usize,
     /// The mean of [`ImageStatus::copied_bytes`] over the copies that the request needs.
     pub copied_bytes: u64,
 }

@@ -254,6 +254,11 @@ impl<S: Storage> Shard<S> {
         self.context.incidents.list_all()
     }
 
+    /// Whether the disk has a whole, durable copy of `image`.
+    pub fn has_image(&self, image: &crate::Image) -> bool {
+        self.set.disk.images.find_tree(image).is_some()
+    }
+
     pub fn get_storage(&self) -> &S {
         &self.set.disk.storage
     }

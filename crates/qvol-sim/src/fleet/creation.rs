@@ -25,6 +25,7 @@ impl Fleet {
             name: format!("volume{volume}"),
             size_bytes: VOLUME_BYTES,
             nodes: Vec::new(),
+            image: None,
         };
         let specs = (0..self.hosts.len() * VOLUMES_PER_HOST).map(build_spec).collect();
         self.schedule_input(

@@ -128,7 +128,12 @@ impl DamageLog {
             let configs =
                 world.list_configs(volume).filter(|other| other.version >= committed.version);
             let mut members = configs.flat_map(|config| config.get_members());
-            committed.is_deleted || members.all(|member| self.is_trusted(world, member))
+            let has_image = |member: Member| {
+                let host = world.get_node_index(member.node);
+                committed.image.as_ref().is_none_or(|image| world.has_image(host, image))
+            };
+            committed.is_deleted
+                || members.all(|member| self.is_trusted(world, member) && has_image(member))
         })
     }
 

@@ -241,9 +241,13 @@ impl Run {
     }
 
     /// Each block rots at most once.
-    fn corrupt_block(&mut self, volume: VolumeIndex) {
+    pub(super) fn draw_hot_block(&mut self) -> u64 {
         let first_block = self.rng.choice(&self.plan.regions).map_or(0, |blocks| blocks.start);
-        let block = first_block + self.rng.u64(..self.plan.workload.hot_block_count);
+        first_block + self.rng.u64(..self.plan.workload.hot_block_count)
+    }
+
+    fn corrupt_block(&mut self, volume: VolumeIndex) {
+        let block = self.draw_hot_block();
         let member = self.rng.draw_item(&self.world.get_config(volume).voters);
         if !self.damage.has_loss(Extent::Block(block)) {
             self.damage.record_block_loss(self.world.get_node_index(member.node), volume, block);

@@ -4,6 +4,7 @@
 //! unavailable cluster.
 
 mod client_faults;
+mod clones;
 mod damage;
 mod disk_faults;
 mod faults;
@@ -63,6 +64,7 @@ pub struct Summary {
     pub snapshot_count: u64,
     pub revert_count: u64,
     pub snapshot_read_count: u64,
+    pub clone_count: u64,
     /// The migrations whose destination has written.
     pub migration_count: u64,
     /// From the return of a majority to the first write. `None` without a majority.
@@ -135,6 +137,9 @@ impl Run {
             run.world.set_regions(volume, run.plan.regions.clone());
         }
         run.add_clients_to_new_volumes();
+        if run.plan.clone_percent > 0 {
+            run.create_first_clone();
+        }
         run.take_backups();
         run
     }
@@ -194,6 +199,9 @@ impl Run {
                 && self.rng.draw_percent(self.plan.snapshot_percent)
             {
                 self.inject_snapshot_operation();
+            }
+            if self.plan.clone_percent > 0 && self.rng.draw_percent(self.plan.clone_percent) {
+                self.inject_clone_operation();
             }
             self.summary.fault_count += 1;
             if self.rng.draw_percent(self.plan.disk_fault_percent) {

@@ -162,7 +162,13 @@ impl Run {
         let mut hosts = Vec::from_iter(self.world.list_hosts());
         self.rng.shuffle(&mut hosts);
         hosts.truncate(REPLICA_COUNT);
-        self.restore_nodes(&hosts);
+        self.restore_for_creation(&hosts);
+        self.world.recreate_volume(deleted_volume, &hosts);
+        self.add_clients_to_new_volumes();
+    }
+
+    pub(super) fn restore_for_creation(&mut self, hosts: &[NodeIndex]) {
+        self.restore_nodes(hosts);
         // The engine notices free space at its next measurement.
         self.world.run_until(from_millis(10_000), |world| {
             hosts
@@ -170,8 +176,6 @@ impl Run {
                 .filter_map(|host| world.get_storage(*host))
                 .all(|disk| !disk.get_space().is_full)
         });
-        self.world.recreate_volume(deleted_volume, &hosts);
-        self.add_clients_to_new_volumes();
     }
 
     /// Recovers from any replica, whether or not its volume needs that. Often its host is cut off

@@ -151,6 +151,8 @@ pub struct Plan {
     pub max_outage: Duration,
     /// The chance of a snapshot operation before each fault, and of a further one after each.
     pub snapshot_percent: u32,
+    /// The chance of a clone, or of rot in an image, before each fault.
+    pub clone_percent: u32,
 }
 
 impl Plan {
@@ -230,6 +232,7 @@ impl Plan {
             targeted_fault_percent: rng.draw_item(&[0, 30, 80]),
             max_outage: from_millis(rng.draw_item(&[500, 3000, 8000, 25_000])),
             snapshot_percent: 0,
+            clone_percent: 0,
         }
     }
 
@@ -237,6 +240,11 @@ impl Plan {
     pub fn with_snapshots(seed: u64) -> Self {
         let snapshot_percent = fastrand::Rng::with_seed(seed).draw_item(&[30, 50, 70]);
         Self { snapshot_percent, ..Self::new(seed) }
+    }
+
+    /// As [`Self::with_snapshots`], and the operator also clones them.
+    pub fn with_clones(seed: u64) -> Self {
+        Self { clone_percent: 25, ..Self::with_snapshots(seed) }
     }
 }
 

@@ -30,7 +30,7 @@ impl Run {
         }
     }
 
-    fn draw_snapshot(&mut self, volume: VolumeIndex) -> Option<Snapshot> {
+    pub(super) fn draw_snapshot(&mut self, volume: VolumeIndex) -> Option<Snapshot> {
         let snapshots = self.world.get_config(volume).snapshots.list_snapshots();
         self.rng.choice(Vec::from_iter(snapshots)).cloned()
     }

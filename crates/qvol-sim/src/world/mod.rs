@@ -2,6 +2,7 @@
 
 mod admin;
 mod clients;
+mod clones;
 mod directories;
 mod disks;
 mod faults;

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use qvol_core::{
-    Call, HostCall, NameKind, ReplicaId, Reply, VolumeConfig, VolumeId, VolumeLocation,
+    Call, HostCall, Image, NameKind, ReplicaId, Reply, VolumeConfig, VolumeId, VolumeLocation,
 };
 
 use super::{CallToken, NodeIndex, World, admin::CALL_TIMEOUT};
@@ -19,6 +19,8 @@ pub struct Volume {
     pub size_bytes: u64,
     /// If not empty, workloads start at these ranges of blocks, and the checks read nothing else.
     pub regions: Vec<Range<u64>>,
+    /// That of a clone.
+    pub image: Option<Arc<Image>>,
     pub(crate) origin: Option<Origin>,
 }
 
@@ -50,7 +52,8 @@ impl World {
         let mut volumes = Vec::new();
         for (hosts, index) in placements.iter().zip(self.volumes.len()..) {
             let (id, name) = (VolumeId(self.rng.u64(..)), format!("volume{index}"));
-            let volume = Volume { id, name, size_bytes, regions: Vec::new(), origin: None };
+            let volume =
+                Volume { id, name, size_bytes, regions: Vec::new(), image: None, origin: None };
             volumes.push((volume, hosts.as_slice()));
         }
         let indexes = self.activate_volumes(volumes, inject_fault);
@@ -65,8 +68,30 @@ impl World {
         hosts: &[NodeIndex],
     ) -> VolumeIndex {
         let id = VolumeId(self.rng.u64(..));
-        let volume = Volume { id, origin: None, ..self.volumes[deleted_volume].clone() };
+        let volume =
+            Volume { id, image: None, origin: None, ..self.volumes[deleted_volume].clone() };
         self.activate_volumes(vec![(volume, hosts)], |_| {})[0]
+    }
+
+    /// Each of `hosts` must have a copy of `image`.
+    pub fn create_clone(
+        &mut self,
+        image: &Image,
+        size_bytes: u64,
+        hosts: &[NodeIndex],
+    ) -> VolumeIndex {
+        let parent = self.find_volume(image.origin.volume).expect("the image has a parent");
+        let volume = Volume {
+            id: VolumeId(self.rng.u64(..)),
+            name: format!("volume{}", self.volumes.len()),
+            size_bytes,
+            regions: self.volumes[parent].regions.clone(),
+            image: Some(image.clone().into()),
+            origin: None,
+        };
+        let index = self.activate_volumes(vec![(volume, hosts)], |_| {})[0];
+        self.publish_catalog();
+        index
     }
 
     fn activate_volumes(
@@ -80,7 +105,7 @@ impl World {
                 volume: volume.id,
                 required_bytes: 0,
                 is_learner: false,
-                image: None,
+                image: volume.image.clone(),
             };
             let start_call = |host: &NodeIndex| {
                 self.start_call(*host, Call::Host(self.get_node_id(*host), call.clone()))
@@ -97,6 +122,7 @@ impl World {
             let voters = hosts.iter().zip(tokens).map(to_voter).collect();
             let mut config =
                 VolumeConfig::new(volume.id, volume.name.clone(), volume.size_bytes, voters);
+            config.image = volume.image.clone();
             config.limits = self.options.limits;
             inject_fault(self);
             for host in hosts {

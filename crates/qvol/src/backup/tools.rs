@@ -27,18 +27,29 @@ pub struct Tools {
     is_interrupted: Arc<AtomicBool>,
 }
 
+/// Under `nohup`, the command must outlive its terminal.
+fn list_signals() -> impl Iterator<Item = i32> {
+    [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP))
+}
+
 impl Tools {
     /// From now on a signal only fails the current step, so that the caller can clean up. A second
     /// SIGINT ends the process.
     pub fn new() -> anyhow::Result<Self> {
         let is_interrupted = Arc::<AtomicBool>::default();
         signal_hook::flag::register_conditional_default(SIGINT, is_interrupted.clone())?;
-        // Under `nohup`, the command must outlive its terminal.
-        let hangup = (!is_ignored(SIGHUP)).then_some(SIGHUP);
-        for signal in [SIGINT, SIGTERM].into_iter().chain(hangup) {
+        for signal in list_signals() {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
         }
         Ok(Self { is_interrupted })
+    }
+
+    /// Lets each signal end the process again. Fails if one has come.
+    pub fn restore_signals(self) -> anyhow::Result<()> {
+        for signal in list_signals() {
+            signal_hook::flag::register_conditional_default(signal, Arc::new(true.into()))?;
+        }
+        self.check_interruption()
     }
 
     pub fn check_interruption(&self) -> anyhow::Result<()> {

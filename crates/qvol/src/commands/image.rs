@@ -94,21 +94,35 @@ fn count_usable_hosts(client: &Client) -> anyhow::Result<usize> {
         .count())
 }
 
-/// Waits until `host_count` hosts hold the image, and shows the progress. A signal cancels that.
-pub fn publish_image(
+fn publish_image(
     client: &Client,
     (volume, snapshot): &SnapshotPath,
     host_count: usize,
     output: Output,
 ) -> anyhow::Result<PublicationReport> {
     let request = PublicationRequest { host_count: Some(host_count) };
-    let mut report = client.publish_image(volume, snapshot, request)?;
+    let report = client.publish_image(volume, snapshot, request)?;
+    let (volume, snapshot) = report.subject.to_selectors();
+    wait_for_publication(
+        client,
+        report,
+        || client.publish_image(&volume, &snapshot, request),
+        output,
+    )
+}
+
+/// Repeats `advance` until its report is complete, and shows the progress. A signal cancels that.
+pub fn wait_for_publication(
+    client: &Client,
+    mut report: PublicationReport,
+    advance: impl Fn() -> Result<PublicationReport, ApiError>,
+    output: Output,
+) -> anyhow::Result<PublicationReport> {
     if report.is_complete {
         return Ok(report);
     }
     let (tools, subject) = (Tools::new()?, report.subject.clone());
-    let (volume, snapshot) = subject.to_selectors();
-    output.print_notice(format_args!("copying {} to {host_count} hosts", format_path(&subject)));
+    output.print_notice(format_args!("copying the image of {}", format_path(&subject)));
     let bar = create_progress_bar(subject.size_bytes, "{percent}%")?;
     let bar = if output.json { indicatif::ProgressBar::hidden() } else { bar };
     let (mut progressed_at, mut last_error) = (Instant::now(), None);
@@ -119,17 +133,19 @@ pub fn publish_image(
             return Err(error.context("cancelled the publication"));
         }
         if progressed_at.elapsed() > STALL_TIMEOUT {
-            return Err(last_error.unwrap_or_else(|| ApiError {
-                kind: ErrorKind::Unavailable,
-                message: format!(
-                    "the copies have not advanced for {STALL_TIMEOUT:?}, and {} of {host_count} \
+            return Err(last_error
+                .unwrap_or_else(|| ApiError {
+                    kind: ErrorKind::Unavailable,
+                    message: format!(
+                        "the copies have not advanced for {STALL_TIMEOUT:?}, and {} \
                      hosts have the image; see `qvol status`, and repeat the command to resume",
-                    report.hosts.len()
-                ),
-                outcome: None,
-            }).into());
+                        report.hosts.len()
+                    ),
+                    outcome: None,
+                })
+                .into());
         }
-        match client.publish_image(&volume, &snapshot, request) {
+        match advance() {
             Ok(next) => {
                 if next.copied_bytes != report.copied_bytes {
                     progressed_at = Instant::now();
@@ -151,6 +167,7 @@ pub fn publish_image(
         }
     }
     bar.finish_and_clear();
+    tools.restore_signals()?;
     Ok(report)
 }
 
@@ -176,7 +193,7 @@ fn select_image(images: Vec<ImageReport>, text: &str) -> anyhow::Result<ImageSub
     }
 }
 
-fn format_path(subject: &ImageSubject) -> String {
+pub fn format_path(subject: &ImageSubject) -> String {
     format!("{}/{}", subject.volume, subject.snapshot)
 }
 

@@ -88,6 +88,34 @@ fn ext4_stays_writable_and_consistent_through_faults_and_live_migration() {
     finish_and_verify(&cluster, destination, &image);
 }
 
+#[test]
+fn guest_boots_from_a_clone_that_outlives_its_parent() {
+    let cache = prepare_guest_files();
+    let cluster = TestCluster::start(&["--nodes", "4"]);
+    cluster.create_volume("base", "128MiB", &["node1", "node2", "node3"]);
+    let image = create_image(&cluster);
+    run_command(Command::new("nbdcopy").arg(&image).arg(cluster.get_uri("node1", "base")));
+    cluster.run(&["snapshot", "create", "base", "golden"]);
+    cluster.run(&["volume", "clone", "base/golden", "sibling"]);
+    cluster.run(&["volume", "clone", "base/golden", "disk", "--nodes", "node1,node2,node4"]);
+    cluster.run(&["volume", "delete", "base"]);
+
+    let disk_options = print_disk_options(&cluster, &["--node", "node4"]);
+    let mut guest = Guest::start(&cluster, cache, "guest", &disk_options);
+    guest.wait_for_progress("booting");
+    cluster.control_nodes("kill", &["node2"]);
+    cluster.control_nodes("wipe", &["node2"]);
+    cluster.control_nodes("start", &["node2"]);
+    cluster.wait_until_healthy("disk");
+    guest.wait_for_progress("a replica was rebuilt");
+
+    let mut compare = Command::new("qemu-img");
+    run_command(
+        compare.args(["compare", "-fraw"]).arg(&image).arg(cluster.get_uri("node3", "sibling")),
+    );
+    finish_and_verify(&cluster, guest, &image);
+}
+
 /// The source stays connected until the destination, which already runs, has fetched its last page.
 #[test]
 fn guest_writes_during_post_copy_migration() {

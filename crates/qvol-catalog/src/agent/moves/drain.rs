@@ -279,6 +279,7 @@ async fn choose_target(
         &staying,
         excluded,
         status.config.size_bytes,
+        None,
         &mut context.io.rng.borrow_mut(),
     )
 }

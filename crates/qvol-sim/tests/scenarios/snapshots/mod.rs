@@ -1,5 +1,6 @@
 //! Snapshots, and the steps that their scenarios share.
 
+mod clones;
 mod commands;
 mod counterexamples;
 mod faults;

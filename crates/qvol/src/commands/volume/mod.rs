@@ -1,5 +1,7 @@
 //! `qvol volume`.
 
+mod batches;
+mod clone;
 mod create;
 mod delete;
 mod disk_options;
@@ -45,6 +47,8 @@ impl SelectorArgs {
 enum VolumeCommand {
     /// Create volumes, and return when they are writable
     Create(create::CreateArgs),
+    /// Create volumes that start with a snapshot's content, and take no space until they are written
+    Clone(clone::CloneArgs),
     /// Create a volume from an image file or a chain of backups
     Import(ImportArgs),
     /// List the volumes, from the nodes' own reports
@@ -57,7 +61,7 @@ enum VolumeCommand {
     Resize(resize::ResizeArgs),
     /// Limit a volume's requests or bytes a second, or set its weight. Other values stay
     Set(limits::SetArgs),
-    /// Delete volumes, with their data and snapshots
+    /// Delete volumes, with their data and snapshots. Their clones stay
     Delete(delete::DeleteArgs),
     /// Move a replica to another host, without the store
     Move(moving::MoveArgs),
@@ -78,6 +82,7 @@ impl VolumeArgs {
         let (client, output) = (connect_client(config)?, self.output);
         match self.command {
             VolumeCommand::Create(arguments) => arguments.run(&client, output),
+            VolumeCommand::Clone(arguments) => arguments.run(&client, output),
             VolumeCommand::Import(arguments) => {
                 let (name, file) = (&arguments.name, arguments.file.display());
                 let (volume, format) = (arguments.import_image(config, &client))

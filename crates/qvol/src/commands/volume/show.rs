@@ -8,6 +8,7 @@ use qvol_admin::{
 
 use crate::commands::{
     admin::*,
+    image::format_path,
     snapshot::format_snapshots,
     status::{format_problem, format_resync},
     top::{format_limits, format_usage},
@@ -33,10 +34,14 @@ pub fn format_list(volumes: &[VolumeReport]) -> String {
             format_state(volume),
             format_optional(volume.controller.as_ref(), String::clone),
             format_optional(volume.writer.as_ref(), String::clone),
+            format_optional(volume.image.as_ref(), format_path),
             replicas.join(", "),
         ]
     });
-    format_table(["NAME", "SIZE", "USED", "STATE", "CONTROLLER", "WRITER", "REPLICAS"], rows)
+    format_table(
+        ["NAME", "SIZE", "USED", "STATE", "CONTROLLER", "WRITER", "IMAGE", "REPLICAS"],
+        rows,
+    )
 }
 
 fn format_state(volume: &VolumeReport) -> String {
@@ -83,6 +88,12 @@ pub fn format_volume(volume: &VolumeReport) -> String {
     let fields = [
         ("Name", format!("{} (id {})", volume.name, volume.id)),
         ("Size", format_volume_size(volume)),
+        (
+            "Image",
+            format_optional(volume.image.as_ref(), |it| {
+                format!("{}:{}", format_path(it), it.snapshot_id)
+            }),
+        ),
         ("State", format_state(volume) + &age.unwrap_or_default()),
         ("Epoch", format!("{}, generation {}", volume.epoch, volume.generation)),
         ("Controller", format_optional(volume.controller.as_ref(), String::clone)),

@@ -1,0 +1,197 @@
+//! Clones a snapshot: gives its image enough holders, and creates volumes on them.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
+
+use axum::{Json, extract::State};
+use qvol_core::{
+    Call, HostCall, ImageId, NodeId, PublishProgress, PublishRequest, REPLICA_COUNT, Reply,
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use utoipa::ToSchema;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{
+    api::{Body, IdQuery, JsonResult, Name, Selected, Shared},
+    service::Service,
+    snapshots::{SelectedSnapshot, SnapshotParameter},
+    *,
+};
+
+/// Beyond so many replicas of its clones on each holder, an image gets more in the background.
+const REPLICAS_PER_HOLDER: usize = 32;
+/// Beyond so many, new clones wait for them.
+const MAX_REPLICAS_PER_HOLDER: usize = 128;
+const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(3600);
+const NEAR_HOST_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CloneRequest {
+    /// At most 1,024. Without any, the request only prepares the image.
+    pub names: Vec<String>,
+    /// Each name is a prefix, which may repeat, and the outcome has the whole name. Needs no store.
+    #[serde(default)]
+    pub generate_names: bool,
+    /// How many more clones the caller is about to create, so that the image gets enough holders.
+    #[serde(default)]
+    pub further_count: u32,
+    /// By default the snapshot's, and never less.
+    pub size_bytes: Option<u64>,
+    /// Accepts a `size_bytes` above both 256 GiB and ten times the largest disk.
+    #[serde(default)]
+    pub allow_oversize: bool,
+    /// Up to three hosts that each get a replica. The others are placed among the image's holders.
+    #[serde(default)]
+    pub nodes: Vec<String>,
+    /// One more of `nodes`, unless it is down, draining or full.
+    pub near: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CloneReport {
+    pub publication: PublicationReport,
+    /// Empty while `publication` is not complete. Nothing was created then: repeat the request.
+    pub outcomes: Vec<CreateOutcome>,
+}
+
+/// The images that this node is copying to more hosts in the background.
+#[derive(Default)]
+pub struct SpreadingImages(Mutex<BTreeSet<ImageId>>);
+
+impl SpreadingImages {
+    fn lock_ids(&self) -> std::sync::MutexGuard<'_, BTreeSet<ImageId>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn count_holders(progress: &PublishProgress) -> usize {
+    BTreeSet::from_iter(progress.holders.iter().map(|(node, _)| node)).len()
+}
+
+impl Service {
+    /// Returns the hosts that must get a replica.
+    async fn list_required_hosts(&self, request: &CloneRequest) -> ApiResult<Vec<String>> {
+        let (catalog, mut nodes) = (self.cluster.get_catalog().await?, request.nodes.clone());
+        let near = request.near.clone().filter(|near| !nodes.contains(near));
+        let names = Vec::from_iter(nodes.iter().chain(&near));
+        if names.len() > REPLICA_COUNT || BTreeSet::from_iter(&names).len() < names.len() {
+            return Err(ApiError::invalid(format!(
+                "invalid hosts for a clone: nodes and near may name at most {REPLICA_COUNT} different hosts"
+            )));
+        }
+        for name in names {
+            qvol_core::validate_name(name).map_err(ApiError::invalid)?;
+            let node = NodeId::from_name(name);
+            let problem = match catalog.hosts.contains_key(&node) {
+                false => "unknown",
+                true if catalog.policy.is_draining(node) && nodes.contains(name) => "draining",
+                true => continue,
+            };
+            return Err(ApiError::refused(format!(
+                "cannot place a clone: host {name} is {problem}. See `qvol host list`"
+            )));
+        }
+        if let Some(near) = near.filter(|it| !catalog.policy.is_draining(NodeId::from_name(it))) {
+            // No volume has this name, so the status lists no replica.
+            let call =
+                Call::Host(NodeId::from_name(&near), HostCall::GetNamedStatus(String::new()));
+            if let Ok(Reply::Host(status)) = self.cluster.call(call, NEAR_HOST_TIMEOUT).await
+                && status.get_load().available_bytes > 0
+            {
+                nodes.push(near);
+            }
+        }
+        Ok(nodes)
+    }
+
+    /// Advances the publication to `nodes`, and to the holders that `clone_count` more clones need.
+    async fn prepare_image(
+        self: &Arc<Self>,
+        source: &PublishRequest,
+        nodes: &[String],
+        clone_count: usize,
+    ) -> ApiResult<PublishProgress> {
+        let mut request = PublishRequest {
+            hosts: nodes.iter().map(|name| NodeId::from_name(name)).collect(),
+            host_count: REPLICA_COUNT,
+            accepts_fewer_hosts: true,
+            ..source.clone()
+        };
+        let mut progress = self.advance_publication(&request).await?;
+        let replica_count = progress.replica_count + clone_count * REPLICA_COUNT;
+        request.host_count = replica_count.div_ceil(MAX_REPLICAS_PER_HOLDER);
+        if request.host_count > count_holders(&progress).max(REPLICA_COUNT) {
+            progress = self.advance_publication(&request).await?;
+        }
+        request.host_count = replica_count.div_ceil(REPLICAS_PER_HOLDER);
+        if progress.image.is_some() && request.host_count > count_holders(&progress) {
+            self.start_spreading(PublishRequest { hosts: Vec::new(), ..request });
+        }
+        Ok(progress)
+    }
+
+    /// After a failure, the next clone starts it again.
+    fn start_spreading(self: &Arc<Self>, request: PublishRequest) {
+        let (service, id) = (self.clone(), request.origin.get_id());
+        if !self.spreading_images.lock_ids().insert(id) {
+            return;
+        }
+        tokio::spawn(async move {
+            let deadline = Instant::now() + BACKGROUND_TIMEOUT;
+            while Instant::now() < deadline
+                && service.advance_publication(&request).await.is_ok_and(|it| it.image.is_none())
+            {
+            }
+            service.spreading_images.lock_ids().remove(&id);
+        });
+    }
+}
+
+pub(crate) fn build_router() -> OpenApiRouter<Arc<Service>> {
+    OpenApiRouter::new().routes(routes!(clone_snapshot))
+}
+
+/// Creates clones once enough hosts hold the snapshot's image, and until then copies it for about a second. Needs the store, unless the names are generated.
+#[utoipa::path(post, path = "/v1/volumes/{name}/snapshots/{snapshot}/clones", params(Name, SnapshotParameter, IdQuery), request_body = CloneRequest, responses((status = OK, description = "Success", body = CloneReport)))]
+async fn clone_snapshot(
+    State(service): Shared,
+    Selected(volume): Selected,
+    SelectedSnapshot(snapshot): SelectedSnapshot,
+    Body(request): Body<CloneRequest>,
+) -> JsonResult<CloneReport> {
+    let source = service.resolve_image(&volume, &snapshot).await?;
+    let image_bytes = source.origin.size_bytes;
+    let size_bytes = request.size_bytes.unwrap_or(image_bytes);
+    if size_bytes < image_bytes {
+        return Err(ApiError::invalid(format!(
+            "invalid size of {size_bytes} bytes: {volume}/{snapshot} has {image_bytes} bytes, and a \
+             clone cannot be smaller"
+        )));
+    }
+    let allow_oversize = request.allow_oversize || size_bytes == image_bytes;
+    service.check_volume_size(size_bytes, allow_oversize).await?;
+
+    let mut nodes = service.list_required_hosts(&request).await?;
+    let clone_count = request.names.len() + request.further_count as usize;
+    let mut result = service.prepare_image(&source, &nodes, clone_count).await;
+    // The near host may lack the space for the image.
+    if result.as_ref().is_err_and(|it| it.kind == ErrorKind::Refused) && nodes != request.nodes {
+        nodes = request.nodes;
+        result = service.prepare_image(&source, &nodes, clone_count).await;
+    }
+    let progress = result?;
+    let publication = service.describe_publication(&source, &progress).await?;
+    let mut outcomes = Vec::new();
+    if let Some(image) = progress.image.filter(|_| !request.names.is_empty()) {
+        let CloneRequest { names, generate_names, .. } = request;
+        let request =
+            CreateRequest { names, generate_names, size_bytes, allow_oversize: true, nodes };
+        outcomes = service.create_volumes(request, Some(image.into())).await?;
+    }
+    Ok(Json(CloneReport { publication, outcomes }))
+}

@@ -1,0 +1,48 @@
+//! Relates clones to their images and parents.
+
+use std::time::Duration;
+
+use qvol_core::{Call, Image, Reply, Snapshot};
+
+use super::{NodeIndex, VolumeIndex, World};
+
+impl World {
+    /// Returns `None` unless each of `hosts` has a whole copy within about `timeout`.
+    pub fn try_publish_image(
+        &mut self,
+        via: NodeIndex,
+        volume: VolumeIndex,
+        snapshot: &Snapshot,
+        hosts: &[NodeIndex],
+        timeout: Duration,
+    ) -> Option<Image> {
+        let mut request = self.build_publish_request(volume, snapshot, hosts.len());
+        request.hosts = hosts.iter().map(|host| self.get_node_id(*host)).collect();
+        let deadline = self.get_time() + timeout;
+        while self.get_time() < deadline {
+            let token = self.start_call(via, Call::PublishImage(request.clone()));
+            self.try_run_until(timeout, |world| world.get_call_result(token).is_some());
+            let Some(Ok(Reply::Publication(progress))) = self.get_call_result(token) else { break };
+            if progress.image.is_some() {
+                return progress.image.clone();
+            }
+        }
+        None
+    }
+
+    /// Whether `host` runs, and one of its disks has a whole copy of `image`.
+    pub fn has_image(&self, host: NodeIndex, image: &Image) -> bool {
+        let process = self.machines[host].process.as_ref();
+        let mut shards = self.list_slots(host).into_iter().filter_map(|it| process?.get_shard(it));
+        shards.any(|shard| shard.has_image(image))
+    }
+
+    /// Returns the volume and the snapshot that `volume` is a clone of.
+    pub(crate) fn find_parent(
+        &self,
+        volume: VolumeIndex,
+    ) -> Option<(VolumeIndex, qvol_core::SnapshotId)> {
+        let origin = &self.volumes[volume].image.as_ref()?.origin;
+        Some((self.find_volume(origin.volume)?, origin.snapshot))
+    }
+}

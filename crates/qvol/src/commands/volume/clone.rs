@@ -1,0 +1,66 @@
+//! `qvol volume clone`.
+
+use qvol_admin::{Client, CloneRequest};
+
+use super::batches::NamingArgs;
+use crate::commands::{
+    admin::*,
+    image::wait_for_publication,
+    snapshot::{SnapshotPath, parse_path},
+};
+
+#[derive(clap::Args)]
+pub struct CloneArgs {
+    /// With SNAPSHOT:ID, a published image suffices, even if VOLUME is down or deleted
+    #[arg(value_name = "VOLUME/SNAPSHOT", value_parser = parse_path)]
+    snapshot: SnapshotPath,
+    #[command(flatten)]
+    naming: NamingArgs,
+    /// At least the snapshot's size, which is the default
+    #[arg(long, value_parser = super::parse_volume_size)]
+    size: Option<u64>,
+    /// Accept a size above both 256 GiB and ten times the largest disk
+    #[arg(long)]
+    allow_oversize: bool,
+    /// Put a replica on each of these hosts, and place the others among the image's holders
+    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
+    nodes: Vec<String>,
+    /// Put a replica on the guest's host, unless that is down, draining or full
+    #[arg(long, value_name = "HOST")]
+    near: Option<String>,
+}
+
+impl CloneArgs {
+    pub fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let names = self.naming.list_names()?;
+        let mut request = CloneRequest {
+            names: Vec::new(),
+            generate_names: self.naming.generate_name,
+            further_count: names.len() as u32,
+            size_bytes: self.size,
+            allow_oversize: self.allow_oversize,
+            nodes: self.nodes,
+            near: self.near,
+        };
+        let (mut snapshot, mut size_bytes) = (self.snapshot, 0);
+        let outcomes = self.naming.create_in_batches(&names, |batch| {
+            loop {
+                request.names = batch.to_vec();
+                request.further_count -= batch.len() as u32;
+                let report = client.clone_snapshot(&snapshot.0, &snapshot.1, &request)?;
+                // The name may pass to another snapshot between two requests.
+                snapshot = report.publication.subject.to_selectors();
+                size_bytes = self.size.unwrap_or(report.publication.subject.size_bytes);
+                if report.publication.is_complete {
+                    return Ok(report.outcomes);
+                }
+                // Without names, a request whose answer is lost can be repeated.
+                request.further_count += std::mem::take(&mut request.names).len() as u32;
+                let advance =
+                    || Ok(client.clone_snapshot(&snapshot.0, &snapshot.1, &request)?.publication);
+                wait_for_publication(client, report.publication, advance, output)?;
+            }
+        })?;
+        self.naming.report_outcomes(&outcomes, size_bytes, output)
+    }
+}

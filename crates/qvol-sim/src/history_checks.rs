@@ -32,7 +32,7 @@ impl World {
 
     /// A recovered volume starts with every acknowledged write that its source stored, unless the
     /// source is in doubt or a revert may have undone it, and with any of the others.
-    fn list_own_writes(&self, volume: VolumeIndex) -> Vec<BoundedWrite<'_>> {
+    pub(crate) fn list_own_writes(&self, volume: VolumeIndex) -> Vec<BoundedWrite<'_>> {
         let mut writes =
             Fencing::new(&self.history, self.get_volume(volume).id).list_bounded_writes();
         if let Some(origin) = self.get_volume(volume).origin {

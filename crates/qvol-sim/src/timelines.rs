@@ -67,7 +67,9 @@ impl World {
     /// A write that overlaps a revert may take effect on either side of it.
     fn list_period_writes(&self, volume: VolumeIndex, period: &Period) -> Vec<BoundedWrite<'_>> {
         let Period { ticks, base } = period;
-        let mut writes = self.list_writes(volume);
+        // The target of a revert has those of a clone's image.
+        let mut writes =
+            if base.is_some() { self.list_own_writes(volume) } else { self.list_writes(volume) };
         writes.retain(|write| write.request.ticks.end > ticks.start);
         if let Some(base) = base {
             writes.iter_mut().for_each(|it| it.is_certain &= it.request.ticks.start > ticks.start);

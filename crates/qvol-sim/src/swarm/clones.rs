@@ -55,6 +55,17 @@ impl Run {
         }
     }
 
+    /// Whether `volume` is a clone, and no host has or can fetch its image. Only overlapping losses may cause that.
+    pub(super) fn has_lost_image(&mut self, volume: VolumeIndex) -> bool {
+        let Some(image) = self.world.get_volume(volume).image.clone() else { return false };
+        let is_lost = !self.world.try_run_until(from_millis(60_000), |world| {
+            world.get_config(volume).is_deleted
+                || world.list_hosts().any(|host| world.has_image(host, &image))
+        });
+        assert!(!is_lost || self.damage.has_overlap(), "volume{volume} has lost its image");
+        is_lost
+    }
+
     fn corrupt_image(&mut self, clone: VolumeIndex, image: ImageId) {
         let member = self.rng.draw_item(&self.world.get_config(clone).voters);
         let (host, block) = (self.world.get_node_index(member.node), self.draw_hot_block());

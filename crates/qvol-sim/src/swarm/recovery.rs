@@ -67,6 +67,9 @@ impl Run {
             // Rot in a block or in its table shows only when the block is read.
             self.scrub_volume(volume);
         }
+        if self.list_live_volumes().contains(&volume) && self.has_lost_image(volume) {
+            self.abandoned_volumes.push(volume);
+        }
         if self.list_live_volumes().contains(&volume) && self.wait_for_majority(volume) {
             self.overwrite_lost_blocks(volume);
             self.world.wait_until_healthy(volume);

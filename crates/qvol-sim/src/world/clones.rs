@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{Call, Image, Reply, Snapshot};
+use qvol_core::{Call, Image, ImageId, Reply, Snapshot};
 
 use super::{NodeIndex, VolumeIndex, World};
 
@@ -35,6 +35,15 @@ impl World {
         let process = self.machines[host].process.as_ref();
         let mut shards = self.list_slots(host).into_iter().filter_map(|it| process?.get_shard(it));
         shards.any(|shard| shard.has_image(image))
+    }
+
+    /// Removes the data of a copy behind its shard, which notices that at its next start.
+    pub fn delete_image_tree(&mut self, host: NodeIndex, id: ImageId) {
+        let tree = self.find_image_tree(host, id).expect("the host has a copy");
+        let storage = self.get_member_storage_mut(tree).expect("the node runs");
+        storage.backend.delete_replica(tree.replica);
+        storage.backend.request_sync();
+        self.run_for(Duration::from_millis(100));
     }
 
     /// Returns the volume and the snapshot that `volume` is a clone of.

@@ -2,15 +2,14 @@
 
 import random
 
+from cases.snapshots.commands import INVALID, NOT_FOUND, REFUSED, check_exit_codes
+from cases.storage.full_disks import fill_disks
 from harness.blocks import BLOCK_SIZE, MIB, build_block
 from harness.dev_cluster import DevCluster
 from harness.nbd_client import TRIM, WRITE_ZEROES
 from harness.processes import run_command
 from harness.snapshots import ModelledVolume, read_export
 from harness.verdicts import check_promise, register_case, require_condition
-
-from cases.snapshots.commands import INVALID, NOT_FOUND, REFUSED, check_exit_codes
-from cases.storage.full_disks import fill_disks
 
 FIRST_HOSTS = "node1,node2,node3"
 

@@ -75,6 +75,14 @@ fn get_required_bytes(context: &Context, group: &Group) -> u64 {
     followers.filter_map(Follower::get_report).map(|it| it.allocated_bytes).fold(0, u64::max)
 }
 
+/// Whether `incoming` gets no vote for lack of its clone's image. If no member has that, as after a
+/// recovery, a voter that replaces none costs no copy, and the volume's writes wait for it.
+fn must_await_image(group: &Group, incoming: &Follower) -> bool {
+    incoming.lacks_image()
+        && (group.get_config().outgoing_voter.is_some()
+            || !group.get_followers().iter().all(Follower::lacks_image))
+}
+
 fn get_disk_mode(context: &Context, member: Member) -> DiskMode {
     let host = context.directory.get_catalog().hosts.get(&member.node);
     host.map(|host| host.get_disk_mode(member.slot)).unwrap_or_default()
@@ -255,7 +263,7 @@ impl Membership {
         };
         let is_incoming_absent = group.find_follower(*incoming).is_none_or(|follower| {
             follower.is_lost()
-                || follower.lacks_image()
+                || must_await_image(group, follower)
                 || self.absences.is_absent(context, follower, context.settings.failure_timeout * 2)
         });
         if self.is_aborting || is_incoming_absent || Self::lacks_retention_room(group, *incoming) {
@@ -354,8 +362,9 @@ impl Membership {
         };
         // Without a durable config the learner would have no vote after a power loss.
         let has_config = follower.get_config_version().epoch == group.get_epoch();
-        if has_config && follower.is_complete(context) && has_majority(&next_voters, has_all_writes)
-        {
+        let is_ready =
+            has_all_writes(learner) && !follower.is_full() && !must_await_image(group, follower);
+        if has_config && is_ready && has_majority(&next_voters, has_all_writes) {
             replication.propose_config(context, None, |config| {
                 config.learners.clear();
                 (config.next_voters, config.outgoing_voter) = (next_voters, outgoing_voter);

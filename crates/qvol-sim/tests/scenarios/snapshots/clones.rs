@@ -232,6 +232,8 @@ fn a_damaged_image_block_is_served_from_another_replica_and_repaired() {
         cluster.write(reader, SCRATCH_BLOCK);
         cluster.run_until(TIMEOUT, |world| world.get_controller(CLONE) == A);
         assert_eq!(cluster.read(reader, Y), values[1]);
+        // A shard publishes its counters at its next tick.
+        cluster.run_for(from_millis(300));
         let found_count = [A, B].map(|node| cluster.get_counters(node).corrupt_blocks_found);
         assert_ne!(found_count, [0, 0]);
 
@@ -312,6 +314,17 @@ fn a_clone_outlives_every_disk_that_its_parent_and_its_first_copies_were_on() {
     });
 }
 
+fn recover_from_c(cluster: &mut Cluster) -> VolumeIndex {
+    let expected = cluster.get_host_status(C).replicas[0].version;
+    let action = ReplicaAction::recover_as(VolumeId(7));
+    let command = ReplicaCommand { expected, action, is_cancelled: false };
+    let call = Call::Host(cluster.get_node_id(C), HostCall::CommandReplica(command));
+    let token = cluster.start_call(C, call);
+    assert_eq!(cluster.wait_for_call(token), Ok(Reply::Outcome(CommandOutcome::Done)));
+
+    cluster.find_volume(VolumeId(7)).unwrap()
+}
+
 #[test]
 fn a_recovered_clone_keeps_its_image_and_its_discards() {
     run_clone_scenario(|cluster, Fixture { values, writer, .. }| {
@@ -319,18 +332,34 @@ fn a_recovered_clone_keeps_its_image_and_its_discards() {
         release_volume(cluster, CLONE, writer);
         [A, B].into_iter().for_each(|node| cluster.cut_power(node));
         cluster.run_for(TIMEOUT);
-        let expected = cluster.get_host_status(C).replicas[0].version;
-        let action = ReplicaAction::recover_as(VolumeId(7));
-        let command = ReplicaCommand { expected, action, is_cancelled: false };
-        let call = Call::Host(cluster.get_node_id(C), HostCall::CommandReplica(command));
-        let token = cluster.start_call(C, call);
-        assert_eq!(cluster.wait_for_call(token), Ok(Reply::Outcome(CommandOutcome::Done)));
-
-        let recovered = cluster.find_volume(VolumeId(7)).unwrap();
+        let recovered = recover_from_c(cluster);
         cluster.wait_until_healthy(recovered);
         cluster.cut_power(C);
         let reader = cluster.add_pinned_client(D, recovered);
         assert_eq!([X, Y, Z].map(|block| cluster.read(reader, block)), [values[0], 0, values[2]]);
+    });
+}
+
+#[test]
+fn a_clone_that_has_lost_every_copy_of_its_image_is_recovered_and_fails_only_unwritten_blocks() {
+    run_clone_scenario(|cluster, Fixture { image, writer, .. }| {
+        let value = cluster.write(writer, Y);
+        release_volume(cluster, CLONE, writer);
+        [A, B].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.run_for(TIMEOUT);
+        cluster.delete_image_tree(C, image.get_id());
+        cluster.restart(C);
+        cluster.run_for(TIMEOUT);
+        assert!(!cluster.has_image(C, &image));
+
+        let recovered = recover_from_c(cluster);
+        let writer = cluster.add_pinned_client(C, recovered);
+        let new_value = cluster.write(writer, Z);
+        assert_eq!([Y, Z, 16].map(|block| cluster.read(writer, block)), [value, new_value, 0]);
+        let read = cluster.start_read(writer, X);
+        assert_eq!(cluster.wait_for_outcome(read), Outcome::Failed(IoError::Corrupt));
+        assert!(!is_hole(cluster, writer, X));
+        // A and B return with their copies, so the volume becomes healthy.
     });
 }
 

@@ -11,7 +11,7 @@
 | The volume that has lost its name stores the owner in its config. Lookups and the reconciler obey that. Only the owner's deletion clears it | The older volume opening after a store outage, a lost cache or an unnoticed restore | One config change for each conflict |
 | After a wipe or a noticed restore, a create waits until all hosts but one have answered once | A second volume after the loss of the store and the reconciler's cache | Two dead hosts block creates after a wipe, until one returns or is removed |
 | A name is freed only if every host answers | The single voter of a recovery under 0.2.0 on the one silent host | One dead host keeps reserved names, until it is removed |
-| The plain name of a volume from before 0.3.0 is checked with the store, or else with a search | The older volume opening right after its return | A store read for each such handshake, or 0.5 s while the store is down |
+| Every plain name is [checked](#every-plain-name-is-checked) with the store and the hosts | The older volume opening right after its return | A store read and a query to all hosts |
 
 Rejected: leaving the store in repair until the hosts have answered. It needs no key, but each upgrade starts a repair too, and lookups get no answer from a store in repair.
 Also rejected: a flag without the owner's id. A store that has lost the owner could not tell when to clear it.
@@ -31,23 +31,30 @@ qvol does not, because one lost cache and two dead hosts would then stop creates
 **The older volume.** In X the majority M of a volume fails, its name is given to another volume, and M returns while the store and every host that knows of that are unreachable.
 In Y the name is not reused, and the same are unreachable. M has the same state and gets the same messages. P3 and P4 make it serve its name in Y, so it does in X.
 
-The proof does not cover a reachable host that knows only a little, such as one with a minority replica or a cached listing of the newer volume. Such a host answers no search.
+The proof does not cover a reachable host that knows only a little, such as one with a minority replica or a cached listing of the newer volume. Such a host answers the check below.
 
-## What remains, and how to close it
+## Every plain name is checked
 
-A volume that 0.3.0 created is checked neither with the store nor with a search, because that would cost every plain handshake a store read, or 0.5 s in a store outage. So it opens on a node
-whose cached catalog is old, which lasts up to 54 s after a restart of 600 hosts even if the store runs. Nor does a lookup search if a running store names the older volume, as after a
-recovery under 0.2.0 whose hosts have yet to report.
+At first only volumes from before 0.3.0 were checked, and with a search only if the store was down. Any other opened on a node whose cached catalog was old,
+which lasts up to 54 s after a restart of 600 hosts even if the store runs.
 
 | Option | Outcome |
 |---|---|
 | Check a volume only after its quorum was away | Not sufficient: three hosts that are cut off together keep their quorum while the name is reused, and a handshake can follow the end of the partition at once. Not cheaper either: after a restart of the fleet, every quorum was away |
 | A host that knows the newer volume sends `SetNameOwner` to the older one, without the store | Shortens the exposure, but not to zero, since the first handshake can precede it. The sender needs the catalog's `duplicates`: a plain listing does not show which volume is newer |
-| Check every plain handshake with the store and a search | Closes it, if every host that has a replica or a listing of another volume of that name answers. Not measured on 9,000 volumes |
+| Check every plain handshake with a message to each host | Chosen for up to 64 hosts: it ends with the last answer. On 600 hosts it would take 180,000 connections, where the volumes need 47,000 |
+| The same with a broadcast | Chosen for more hosts. It needs no new link, but only a timeout ends it |
 | One search for all names of a host, repeated at its start and when it regains the store or a peer. It answers no `FindName` until that search has ended | One broadcast for each host instead of each volume, like that of the witnesses. It leaves the time that a host needs to notice the end of a partition |
 
-The last two options also need an order of the two volumes, or else a leftover of a deleted volume would block its successor's name. The store's revision is none, because an unnoticed
-restore repeats it. A create could record its predecessor's id, so that any other volume of the name is a conflict. Neither option is built.
+A check needs an order of the two volumes, or else a leftover of a deleted volume would block its successor's name, and after each delete and create every host with an old listing would answer.
+
+| Order | Outcome |
+|---|---|
+| The store's revision | An unnoticed restore repeats it |
+| A create records its predecessors' ids | Needs no clock. But the list is bounded, tombstones are pruned, and earlier releases recorded none, so some leftovers would block a name for good |
+| The time of the create, in seconds | Chosen. Between the two creates lie the failure of three hosts and a restore, so only a gross error inverts it. Two volumes that serve are refused in either order |
+
+A round does not wait for a failed link. Nothing dials a host that shares no volume, so that state could have outlasted a partition by days: such links are now probed.
 
 ## A name that only the creating node has heard of
 

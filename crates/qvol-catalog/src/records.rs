@@ -111,6 +111,9 @@ pub struct VolumeRecord {
     /// with the same size and hosts causes no write.
     #[serde(rename = "stamp")]
     pub version: (u64, u64),
+    /// See [`VolumeConfig::created_unix_time`].
+    #[serde(default)]
+    pub created_unix_time: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<VolumeId>,
     /// See [`VolumeConfig::name_owner`].
@@ -134,6 +137,7 @@ impl From<&VolumeConfig> for VolumeRecord {
             nodes: Vec::from_iter(BTreeSet::from_iter(location.nodes)),
             host_generations: location.host_generations,
             version: (config.version.epoch.number, config.version.generation),
+            created_unix_time: config.created_unix_time,
             recovered_from: config.recovered_from,
             name_owner: config.name_owner.clone(),
             duplicates: Vec::new(),
@@ -145,13 +149,14 @@ impl From<&VolumeConfig> for VolumeRecord {
 impl VolumeRecord {
     /// Returns the record of a volume that no host has reported. Its size is 0 until one does.
     pub(crate) fn from_location(location: VolumeLocation) -> Self {
-        let VolumeLocation { volume, nodes, host_generations } = location;
+        let VolumeLocation { volume, nodes, host_generations, created_unix_time } = location;
         Self {
             volume,
             size_bytes: 0,
             nodes,
             host_generations,
             version: (0, 0),
+            created_unix_time,
             recovered_from: None,
             name_owner: None,
             duplicates: Vec::new(),
@@ -186,7 +191,8 @@ impl VolumeRecord {
 
     pub fn get_location(&self) -> VolumeLocation {
         let (nodes, host_generations) = (self.nodes.clone(), self.host_generations.clone());
-        VolumeLocation { volume: self.volume, nodes, host_generations }
+        let Self { volume, created_unix_time, .. } = *self;
+        VolumeLocation { volume, nodes, host_generations, created_unix_time }
     }
 
     /// Whether the two have the same volume, size, hosts and owner of their name.

@@ -68,12 +68,15 @@ pub struct VolumeLocation {
     /// The [`Member::host_generation`] on each of `nodes`, unless it is 0.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub host_generations: BTreeMap<NodeId, u32>,
+    /// See [`VolumeConfig::created_unix_time`].
+    #[serde(default)]
+    pub created_unix_time: u64,
 }
 
 impl VolumeLocation {
-    /// Returns a location that says nothing about generations.
+    /// Returns a location that says nothing about generations or the creation time.
     pub fn new(volume: VolumeId, nodes: Vec<NodeId>) -> Self {
-        Self { volume, nodes, host_generations: BTreeMap::new() }
+        Self { volume, nodes, host_generations: BTreeMap::new(), created_unix_time: 0 }
     }
 
     pub fn from_members(volume: VolumeId, members: impl IntoIterator<Item = Member>) -> Self {
@@ -100,7 +103,8 @@ impl VolumeLocation {
 
 impl From<&VolumeConfig> for VolumeLocation {
     fn from(config: &VolumeConfig) -> Self {
-        Self::from_members(config.volume, config.get_members())
+        let created_unix_time = config.created_unix_time;
+        Self { created_unix_time, ..Self::from_members(config.volume, config.get_members()) }
     }
 }
 

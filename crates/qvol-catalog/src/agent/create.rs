@@ -128,7 +128,9 @@ pub(super) async fn place_volume(
     let members = create_pending_replicas(context, spec, volume).await?;
     let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
     let action = Action::Create { spec: spec.clone(), placement: Some((volume, members)) };
-    let placed = Intent { action, ..intent.clone() };
+    // This becomes the volume's creation time. A restored intent is placed again, as a newer volume.
+    let unix_time = intent.unix_time.max(context.io.get_time().as_secs());
+    let placed = Intent { action, unix_time, ..intent.clone() };
     let mut backoff = Backoff::default();
     let mut may_have_landed = false;
     while context.syncer.state.borrow().history == history {
@@ -290,7 +292,8 @@ pub(super) async fn activate_volume(
         discard_pending_replicas(context, volume, nodes);
         return Ok(None);
     }
-    let config = build_first_config(spec, spec.name.clone(), volume, members);
+    let mut config = build_first_config(spec, spec.name.clone(), volume, members);
+    config.created_unix_time = intent.unix_time;
     let missing_count = activate_replicas(context, &config).await;
     let location = VolumeLocation::from(&config);
     let record = match context.io.call_volume(&location, VolumeCall::GetStatus).await {

@@ -331,14 +331,51 @@ fn lost_name_gets_no_second_volume_after_its_hosts_have_answered_one_node() {
     cluster.assert_name_is_taken(hosts[0]);
 }
 
-/// A known issue. The newer volume serves, so a search would find it.
 #[test]
-#[should_panic(expected = "the older volume opens")]
 fn returning_volume_refuses_its_lost_name_while_the_store_is_down() {
     let (mut cluster, [old_volume, _]) = reuse_lost_name();
     cluster.store_fault = StoreFault::Down;
     cluster.start_hosts(OLD_HOSTS);
     assert!(cluster.resolve_name(1, "disk") != Ok(old_volume), "the older volume opens");
+}
+
+#[test]
+fn one_replica_or_one_listing_of_the_newer_volume_keeps_the_name_from_the_older() {
+    for (witness, has_listing) in [(4, false), (0, true)] {
+        let (mut cluster, _) = reuse_lost_name();
+        cluster.store_fault = StoreFault::Down;
+        cluster.kill_hosts(0..7);
+        if !has_listing {
+            cluster.clear_cached_volumes(witness);
+        }
+        cluster.start_hosts(OLD_HOSTS);
+        cluster.start_host(witness);
+        OLD_HOSTS.into_iter().for_each(|index| assert_name_is_refused(&mut cluster, index));
+    }
+}
+
+#[test]
+fn store_alone_keeps_the_name_from_the_older_volume() {
+    let (mut cluster, _) = reuse_lost_name();
+    cluster.kill_hosts(0..7);
+    // The hosts' first polls are lost, so their catalogs stay old.
+    cluster.store_fault = StoreFault::Down;
+    cluster.start_hosts(OLD_HOSTS);
+    cluster.run_for(std::time::Duration::from_millis(100));
+    cluster.store_fault = StoreFault::RejectingWrites;
+    assert_name_is_refused(&mut cluster, 1);
+}
+
+#[test]
+fn outdated_listing_of_a_deleted_volume_does_not_block_the_reused_name() {
+    let (mut cluster, _) = start_cluster(8);
+    cluster.kill_host(7);
+    cluster.delete_volume(0, "disk", false).unwrap();
+    let volume = cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap().volume;
+    cluster.kill_hosts(0..4);
+    cluster.store_fault = StoreFault::Down;
+    cluster.start_host(7);
+    (4..8).for_each(|index| assert_eq!(cluster.resolve_name(index, "disk"), Ok(volume)));
 }
 
 /// Returns a cluster in which every host is down and has lost its cached volumes, after the old volume

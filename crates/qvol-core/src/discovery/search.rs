@@ -15,10 +15,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HostInfo, Message, NodeId, VolumeId, VolumeLocation, compute_name_hash,
+    HostInfo, Message, NameCheck, NodeId, VolumeId, VolumeLocation, compute_name_hash,
     discovery::directory::{Directory, hash_pair},
     shard::rollback::history::DiskRestart,
-    timing::from_millis,
+    timing::{SLOW_TICK, from_millis},
 };
 
 /// The mean number of neighbors. With half of the fleet down, one host in 3,000 has none left.
@@ -51,6 +51,8 @@ const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(8);
 /// A broadcast is recognized for one to two of these. [`MAX_HOP_COUNT`] ends one that is slower.
 const DUPLICATE_WINDOW: Duration = Duration::from_secs(5);
 const MAX_HOP_COUNT: u8 = 16;
+/// A broadcast reaches every host of a fleet of thousands within this many hops.
+const TYPICAL_HOP_COUNT: u32 = 4;
 /// Anything beyond these limits is dropped, and repeated by its sender.
 const MAX_TARGET_COUNT: usize = 4096;
 const MAX_FRONTENDS_PER_TARGET: usize = 16;
@@ -79,6 +81,19 @@ pub struct Broadcast {
     /// The origin's record, if it has changed recently.
     pub host: Option<HostInfo>,
     pub targets: Vec<SearchTarget>,
+    /// The node that asks, which is the origin or a standalone frontend, and its checks.
+    pub checks: Option<(NodeId, Vec<NameCheck>)>,
+}
+
+impl Broadcast {
+    pub(crate) fn list_checks(&self) -> &[NameCheck] {
+        self.checks.as_ref().map_or(&[], |(_, checks)| checks)
+    }
+
+    pub(crate) fn estimate_bytes(&self) -> usize {
+        let host_bytes = 128 * usize::from(self.host.is_some());
+        20 + 9 * self.targets.len() + size_of_val(self.list_checks()) + host_bytes
+    }
 }
 
 /// Only a hint: the receiver asks `location.nodes` itself.
@@ -193,6 +208,7 @@ pub(crate) struct BroadcastGraph {
     heard_at: BTreeMap<NodeId, Duration>,
     /// How often silence has multiplied the degree.
     widening_count: u32,
+    widened_at: Option<Duration>,
     /// Since when too few neighbors have answered.
     silent_since: Option<Duration>,
     queue: Vec<(Arc<Broadcast>, u8)>,
@@ -214,6 +230,33 @@ impl BroadcastGraph {
     pub fn get_round_postponement(&self) -> Duration {
         let seen_count = self.seen.iter().map(BTreeSet::len).sum::<usize>() as u32;
         (self.scheduling_delay * seen_count).min(MAX_ROUND_POSTPONEMENT)
+    }
+
+    pub fn get_scheduling_delay(&self) -> Duration {
+        self.scheduling_delay
+    }
+
+    fn get_forward_interval(&self) -> Duration {
+        (FORWARD_INTERVAL + self.scheduling_delay * FORWARD_DELAY_FACTOR).min(MAX_FORWARD_INTERVAL)
+    }
+
+    /// Returns how long a host that is as busy as this one holds a broadcast at most.
+    pub fn estimate_hop_time(&self) -> Duration {
+        self.get_forward_interval() + SLOW_TICK
+    }
+
+    /// Whether a broadcast that this node queued at `queued_at` has had the time to reach every host.
+    pub fn has_reached_all_hosts(&self, queued_at: Duration, now: Duration) -> bool {
+        let start =
+            self.widened_at.unwrap_or_default().clamp(queued_at, queued_at + DUPLICATE_WINDOW);
+        // A search for responsive neighbors may be under way. It ends once every host has been tried.
+        let is_widening = self.silent_since.is_some() && now < queued_at + DUPLICATE_WINDOW;
+        !is_widening && now >= start + self.estimate_hop_time() * TYPICAL_HOP_COUNT
+    }
+
+    /// Whether the control link to `node` broke or could not be dialed, and has not come up since.
+    pub fn has_link_failed(&self, node: NodeId) -> bool {
+        self.is_link_up.get(&node) == Some(&false)
     }
 
     fn get_widening_interval(&self) -> Duration {
@@ -257,18 +300,29 @@ impl BroadcastGraph {
 
     /// Returns whether it has raised the degree.
     fn widen_if_silent(&mut self, host_count: usize, now: Duration) -> bool {
+        let receiver_count = self.last_batch.as_ref().map_or(0, |(_, receivers)| receivers.len());
         if self.get_min_degree() >= host_count as u64
+            || receiver_count + 1 >= host_count
             || self.count_responsive_neighbors() >= MIN_USABLE_NEIGHBOR_COUNT
         {
             self.silent_since = None;
             return false;
         }
         let since = *self.silent_since.get_or_insert(now);
-        let is_due = now >= FIRST_WIDENING_TIME.max(since + self.get_widening_interval());
+        // A check follows an answer of a volume's member, so handshakes do complete.
+        let may_widen = now >= FIRST_WIDENING_TIME || self.list_last_checks().next().is_some();
+        let is_due = may_widen && now >= since + self.get_widening_interval();
         if is_due {
             (self.widening_count, self.silent_since) = (self.widening_count + 1, Some(now));
+            self.widened_at = Some(now);
         }
         is_due
+    }
+
+    /// Returns the broadcasts of the last batch that carry checks.
+    fn list_last_checks(&self) -> impl Iterator<Item = &(Arc<Broadcast>, u8)> {
+        let broadcasts = self.last_batch.iter().flat_map(|(batch, _)| batch.iter());
+        broadcasts.filter(|(broadcast, _)| broadcast.checks.is_some())
     }
 
     fn get_min_degree(&self) -> u64 {
@@ -298,16 +352,18 @@ impl BroadcastGraph {
         if self.last_batch.take_if(|_| age > DUPLICATE_WINDOW).is_some() {
             (self.widening_count, self.silent_since) = (0, None);
         }
-        if self.queue.is_empty()
-            || age
-                < (FORWARD_INTERVAL + self.scheduling_delay * FORWARD_DELAY_FACTOR)
-                    .min(MAX_FORWARD_INTERVAL)
-        {
+        if self.queue.is_empty() || age < self.get_forward_interval() {
             return None;
         }
         let responsive_count = self.count_responsive_neighbors() as u64;
         if responsive_count / WIDENING_FACTOR >= MIN_USABLE_NEIGHBOR_COUNT as u64 {
             self.widening_count = self.widening_count.saturating_sub(1);
+        }
+        // Unlike a search, a check is not repeated, so it must also reach the neighbors that are added.
+        if self.silent_since.is_some() {
+            let room = MAX_QUEUED_COUNT - self.queue.len();
+            let checks = Vec::from_iter(self.list_last_checks().take(room).cloned());
+            self.queue.extend(checks);
         }
         let batch = BroadcastBatch::from(take(&mut self.queue));
         self.forwarded_at = Some(now);
@@ -359,7 +415,8 @@ mod tests {
         let (mut searches, mut graph) = (Searches::default(), BroadcastGraph::default());
         graph.set_scheduling_delay(scheduling_delay);
         for origin in (0..600).map(NodeId) {
-            let broadcast = Broadcast { origin, token: 0, host: None, targets: Vec::new() };
+            let broadcast =
+                Broadcast { origin, token: 0, host: None, targets: Vec::new(), checks: None };
             graph.enqueue_broadcast(&broadcast.into(), 0);
         }
         let rounds = (0..20_000).step_by(50).map(from_millis).filter_map(|now| {

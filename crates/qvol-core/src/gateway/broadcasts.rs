@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use super::{Gateway, candidate::send_evidence};
 use crate::{
-    Broadcast, BroadcastBatch, Message, NodeId, SearchResult, SearchTarget, VolumeId,
-    VolumeLocation, context::Context,
+    Broadcast, BroadcastBatch, Message, NameCheckAnswer, NodeId, SearchResult, SearchTarget,
+    VolumeId, VolumeLocation, context::Context,
 };
 
 /// A standalone frontend asks this many connected hosts to search, and one other.
@@ -21,7 +21,8 @@ impl Gateway {
         match round {
             Some((host, targets)) if is_host => {
                 let token = context.allocate_token();
-                let broadcast = Arc::new(Broadcast { origin: context.id, token, host, targets });
+                let broadcast =
+                    Arc::new(Broadcast { origin: context.id, token, host, targets, checks: None });
                 self.broadcast_graph.enqueue_broadcast(&broadcast, 0);
             }
             Some((_, targets)) => {
@@ -36,6 +37,7 @@ impl Gateway {
         }
         if let Some(batch) = self.broadcast_graph.take_batch(context.now) {
             self.answer_broadcasts(&batch);
+            self.answer_broadcast_checks(&batch);
         }
         let context = &mut self.context;
         for (node, message) in
@@ -70,8 +72,7 @@ impl Gateway {
         }
     }
 
-    /// Each answer may need a dial, so only the hosts of a serving or deleted volume answer, and those
-    /// that know the owner of a shared name.
+    /// Each answer may need a dial, so only the hosts of a serving or deleted volume answer.
     fn answer_broadcasts(&mut self, batch: &BroadcastBatch) {
         let names =
             self.list_own_configs().map(|it| (SearchTarget::from_name(&it.name), it.volume));
@@ -82,7 +83,7 @@ impl Gateway {
                 let range = (target, VolumeId(0))..=(target, VolumeId(u64::MAX));
                 volumes.extend(names.range(range).map(|(_, volume)| *volume));
                 match target {
-                    SearchTarget::Name(_) => self.send_name_owners(broadcast.origin, target),
+                    SearchTarget::Name(_) => {}
                     SearchTarget::Witnesses(restart) => {
                         let stamps = self.witnesses.get(broadcast.origin);
                         let mut own = stamps.iter().filter(|it| it.slot == restart.slot);
@@ -102,24 +103,23 @@ impl Gateway {
         }
     }
 
-    fn send_name_owners(&mut self, origin: NodeId, target: SearchTarget) {
-        let catalog = self.context.directory.get_catalog();
-        let names = catalog.duplicates.keys().filter(|it| SearchTarget::from_name(it) == target);
-        let results = Vec::from_iter(names.filter_map(|name| {
-            let location = catalog.volumes.get(name)?.clone();
-            Some(SearchResult { name: name.clone(), location, hosts: Vec::new() })
-        }));
-        for result in results {
-            self.context.send(origin, Message::SearchResult(Box::new(result)));
+    fn answer_broadcast_checks(&mut self, batch: &BroadcastBatch) {
+        let checks = batch.iter().flat_map(|(broadcast, _)| broadcast.list_checks());
+        let host_count = self.context.directory.get_catalog().hosts.len();
+        for (check, rival) in self.find_rivals(checks) {
+            for (broadcast, _) in batch.iter().filter(|(it, _)| it.list_checks().contains(check)) {
+                let Some((asker, _)) = broadcast.checks else { continue };
+                let rivals = vec![(check.clone(), rival.clone())];
+                let answer = NameCheckAnswer { asker, token: None, rivals, host_count };
+                self.context.send(broadcast.origin, Message::NamesChecked(answer));
+            }
         }
     }
 
     fn build_search_result(&self, volume: VolumeId) -> Option<SearchResult> {
         let known = self.get_location(volume)?;
-        // Before 0.3.0 a recovery took the name of its source.
-        let has_taken_name = known.config.has_legacy_name && known.config.recovered_from.is_some();
         let is_deleted = known.is_committed && known.config.is_deleted;
-        if !(known.has_controller || is_deleted || has_taken_name) {
+        if !(known.has_controller || is_deleted) {
             return None;
         }
         let mut nodes = BTreeSet::from([self.context.id]);
@@ -131,7 +131,10 @@ impl Gateway {
         Some(SearchResult {
             name: known.config.name.clone(),
             hosts: nodes.iter().filter_map(|node| hosts.get(node)).cloned().collect(),
-            location: VolumeLocation::new(volume, nodes.into_iter().collect()),
+            location: VolumeLocation {
+                nodes: nodes.into_iter().collect(),
+                ..(&*known.config).into()
+            },
         })
     }
 

@@ -33,6 +33,7 @@ impl Gateway {
             }
             Message::Location(location) => self.handle_location(from, location),
             Message::NameFound(answer) => self.handle_name_answer(from, answer),
+            Message::NamesChecked(answer) => self.handle_name_check_answer(from, answer),
             Message::SearchResult(result) => self.handle_search_result(result),
             Message::VolumeAbandoned(volume) => {
                 if let Some(session) = self.frontend.mark_dirty(volume) {
@@ -108,6 +109,8 @@ impl Gateway {
             }
             Message::Broadcasts(batch) => self.handle_broadcasts(from, &batch),
             Message::StartSearch(targets) => self.start_frontend_search(from, &targets),
+            Message::CheckNames { token, checks } => self.answer_name_checks(from, token, &checks),
+            Message::StartNameChecks(checks) => self.broadcast_checks_for(from, checks),
             Message::FindName { name, token } => self.answer_name_query(from, name, token),
             Message::FindStoredName { name, token } => {
                 self.enqueue_store_query(NameQuery { from, name, token })

@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::Gateway;
 use crate::{
-    CallError, CloseKind, ConnectionId, Event, NameAnswer, NodeId, NumberedConnection, OpenError,
-    Reply, SearchResult, SnapshotSelector, StoredName, VolumeId, VolumeSelector,
+    CallError, CloseKind, ConnectionId, Event, NameAnswer, NameCheck, NodeId, NumberedConnection,
+    OpenError, Reply, SearchResult, SnapshotSelector, StoredName, VolumeId, VolumeLocation,
+    VolumeSelector,
     gateway::resolution::{QueryBudget, Resolution, ResolutionResult},
 };
 
@@ -77,8 +78,12 @@ impl Lookups {
 
     pub fn record_search_result(&mut self, result: &SearchResult) {
         self.update_resolutions(&result.name, |resolution| {
-            resolution.record_search_result(result.location.clone())
+            resolution.add_hint(result.location.clone())
         });
+    }
+
+    pub fn record_rival(&mut self, check: &NameCheck, rival: &VolumeLocation) {
+        self.update_resolutions(&check.name, |it| it.record_rival(check.volume, rival.clone()));
     }
 
     pub fn record_link_failure(&mut self, node: NodeId) {
@@ -129,10 +134,15 @@ impl Gateway {
         if crate::validate_name(&selector.name).is_err() {
             return self.finish_lookup(waiter, Err(OpenError::UnknownVolume));
         }
+        let checked_volume = match waiter {
+            Waiter::Connection(id) => self.lookups.handshakes.get(&id).and_then(|it| it.volume),
+            Waiter::Call(_) => None,
+        };
         let lookup = self.lookups.by_selector.entry(selector).or_insert_with_key(|selector| {
-            let resolution = Resolution::new(&mut self.context, selector.clone());
+            let resolution = Resolution::new(&mut self.context, selector.clone(), checked_volume);
             Lookup { resolution, waiters: Vec::new(), late_waiters: Vec::new() }
         });
+        lookup.resolution.retain_checked_volume(checked_volume);
         let is_late = lookup.resolution.has_sent_query();
         if is_late { &mut lookup.late_waiters } else { &mut lookup.waiters }.push(waiter);
         self.lookups.is_dirty = true;
@@ -141,7 +151,8 @@ impl Gateway {
     pub(super) fn advance_lookups(&mut self) {
         for (selector, mut lookup) in std::mem::take(&mut self.lookups.by_selector) {
             let (configs, budget) = (self.shards.get_configs(), &mut self.lookups.query_budget);
-            let Some(result) = lookup.resolution.advance(&mut self.context, configs, budget) else {
+            let (context, checks) = (&mut self.context, &mut self.name_checks);
+            let Some(result) = lookup.resolution.advance(context, configs, budget, checks) else {
                 self.lookups.by_selector.insert(selector, lookup);
                 continue;
             };

@@ -15,6 +15,7 @@ mod image_calls;
 mod invitations;
 mod local_shards;
 mod lookup;
+mod name_checks;
 mod name_queries;
 mod overload;
 mod path_faults;
@@ -36,8 +37,9 @@ pub use self::disk_changes::DiskRequest;
 pub use self::restart::RestartToken;
 use self::{
     calls::OutgoingCall, candidate::Candidate, controller::Controller, frontend::Frontend,
-    gossip::Gossip, local_shards::LocalShards, lookup::Lookups, name_queries::StoreQueries,
-    shard_calls::ShardCalls, standalone_controllers::PublishedStatuses, timers::Timers,
+    gossip::Gossip, local_shards::LocalShards, lookup::Lookups, name_checks::NameChecks,
+    name_queries::StoreQueries, shard_calls::ShardCalls, standalone_controllers::PublishedStatuses,
+    timers::Timers,
 };
 use crate::{
     CallResult, CatalogCopy, CertificateExpiry, Channel, ClientCheck, ClientId, ClientName,
@@ -136,6 +138,7 @@ pub struct Gateway {
     published_statuses: PublishedStatuses,
     candidates: BTreeMap<VolumeId, Candidate>,
     lookups: Lookups,
+    name_checks: NameChecks,
     creators: creators::Creators,
     store_queries: StoreQueries,
     calls: BTreeMap<u64, OutgoingCall>,
@@ -181,6 +184,7 @@ impl Gateway {
             published_statuses: PublishedStatuses::default(),
             candidates: BTreeMap::new(),
             lookups: Lookups::default(),
+            name_checks: NameChecks::default(),
             creators: BTreeMap::new(),
             store_queries: StoreQueries::default(),
             calls: BTreeMap::new(),
@@ -240,8 +244,9 @@ impl Gateway {
         if self.shards.take_new_election() {
             self.run_elections();
         }
-        if std::mem::take(&mut self.lookups.is_dirty) {
+        while std::mem::take(&mut self.lookups.is_dirty) {
             self.advance_lookups();
+            self.advance_name_checks();
         }
         self.frontend.flush(&mut self.context);
         while let Some(volume) = self.dirty_controllers.pop_first() {

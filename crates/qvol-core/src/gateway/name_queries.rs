@@ -14,6 +14,8 @@ pub(super) struct StoreQueries {
     queue: BTreeSet<NameQuery>,
     /// The token of the pending [`crate::Call::TakeNameQueries`].
     caller_token: Option<u64>,
+    /// See [`Gateway::disable_store`].
+    is_disabled: bool,
 }
 
 impl Gateway {
@@ -39,7 +41,15 @@ impl Gateway {
         self.context.send(from, Message::NameFound(answer));
     }
 
+    /// States that no agent runs beside this gateway. Lookups then treat the store as down.
+    pub fn disable_store(&mut self) {
+        self.store_queries.is_disabled = true;
+    }
+
     pub(super) fn enqueue_store_query(&mut self, query: NameQuery) {
+        if self.store_queries.is_disabled {
+            return self.answer_store_queries(vec![(query, StoredName::Unknown)]);
+        }
         let queue = &mut self.store_queries.queue;
         if queue.len() < MAX_QUEUED_QUERY_COUNT && crate::validate_name(&query.name).is_ok() {
             queue.insert(query);
@@ -57,7 +67,7 @@ impl Gateway {
     }
 
     fn deliver_store_queries(&mut self) {
-        let StoreQueries { queue, caller_token } = &mut self.store_queries;
+        let StoreQueries { queue, caller_token, .. } = &mut self.store_queries;
         if let Some(token) = caller_token.take_if(|_| !queue.is_empty()) {
             let result = Ok(Reply::NameQueries(std::mem::take(queue).into_iter().collect()));
             self.context.events.push_back(Event::CallCompleted { token, result });

@@ -6,8 +6,9 @@
 //! hosts.
 //!
 //! Only a committed deletion frees a name, so a volume that serves is normally the only one of its
-//! name. If the store lost the name, or an earlier release reused it, the lookup refuses it. The volume
-//! that has lost its name records that in its own config, so the refusal needs no store and no cache.
+//! name. If the store lost the name, or an earlier release reused it, the lookup refuses it. So each
+//! plain name is checked with the store and [the hosts](super::name_checks). The volume that has lost its
+//! name also records that in its own config, so that the refusal then needs no store and no other host.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,19 +16,20 @@ use std::{
     time::Duration,
 };
 
+use super::name_checks::{NameChecks, RoundState};
 use crate::{
-    Message, NameAnswer, NodeId, OpenError, REPLICA_COUNT, SearchTarget, StoredName, VolumeConfig,
-    VolumeId, VolumeLocation, VolumeSelector,
+    Message, NameAnswer, NameKind, NodeId, OpenError, REPLICA_COUNT, SearchTarget, StoredName,
+    VolumeConfig, VolumeId, VolumeLocation, VolumeSelector,
     context::Context,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
 
 /// How long the hints have to lead to a controller before the store is asked and a search starts.
 const HINT_TIMEOUT: Duration = from_millis(300);
-/// How long a host or the store has to name a second volume, before the one that serves is used.
+/// How long a candidate's host has to name a second volume, before the one that serves is used.
 const PROBE_TIMEOUT: Duration = from_millis(250);
-/// How long a search has to find the new owner of a legacy name, while the store does not answer.
-const SEARCH_TIMEOUT: Duration = from_millis(500);
+/// How long the store has to name another owner, before it counts as down.
+const STORE_TIMEOUT: Duration = from_millis(500);
 /// A candidate's hosts are asked in each lease interval, and one answer may be lost.
 const CONFIRMATION_LIFETIME: Duration = LEASE_INTERVAL.saturating_mul(3);
 /// Outlasts an election, and the lease of a member that has missed its volume's deletion.
@@ -90,7 +92,7 @@ impl NameLookup {
 
     fn is_awaiting_store(&self, now: Duration) -> bool {
         self.stored.is_none()
-            && self.store_asked_at.is_some_and(|(first_at, _)| now < first_at + PROBE_TIMEOUT)
+            && self.store_asked_at.is_some_and(|(first_at, _)| now < first_at + STORE_TIMEOUT)
     }
 }
 
@@ -105,19 +107,30 @@ pub(crate) struct Resolution {
     contested_at: Option<Duration>,
     /// The volumes that hosts have named during this resolution.
     found: BTreeMap<VolumeId, VolumeLocation>,
-    /// Those that a search has named, each of which may own the name.
-    search_results: BTreeSet<VolumeId>,
-    /// When the search for another owner of a legacy name started.
-    searched_at: Option<Duration>,
+    /// The serving volume whose name is being checked, and the token of that round.
+    check: Option<(VolumeId, u64)>,
+    /// Each checked volume, with another that a host has named as a possible owner.
+    rivals: BTreeSet<(VolumeId, VolumeId)>,
+    /// The volume that has passed the check for the handshakes that are resolved again.
+    checked_volume: Option<VolumeId>,
     lookup: NameLookup,
     /// The most hosts that any host that answered knows.
     max_host_count: usize,
 }
 
 impl Resolution {
-    pub fn new(context: &mut Context, selector: VolumeSelector) -> Self {
+    pub fn new(
+        context: &mut Context,
+        selector: VolumeSelector,
+        checked_volume: Option<VolumeId>,
+    ) -> Self {
         let (token, now) = (context.allocate_token(), context.now);
-        Self { selector, token, started_at: now, hinted_at: now, ..Self::default() }
+        Self { selector, token, started_at: now, hinted_at: now, checked_volume, ..Self::default() }
+    }
+
+    /// Adds a waiter, for which only `volume` has passed the check.
+    pub fn retain_checked_volume(&mut self, volume: Option<VolumeId>) {
+        self.checked_volume.take_if(|checked| Some(*checked) != volume);
     }
 
     pub fn get_token(&self) -> u64 {
@@ -128,12 +141,12 @@ impl Resolution {
         !self.lookup.asked.is_empty() || self.lookup.store_asked_at.is_some()
     }
 
-    pub fn record_search_result(&mut self, location: VolumeLocation) {
-        self.search_results.insert(location.volume);
-        self.add_hint(location);
+    pub fn record_rival(&mut self, checked_volume: VolumeId, rival: VolumeLocation) {
+        self.rivals.insert((checked_volume, rival.volume));
+        self.add_hint(rival);
     }
 
-    fn add_hint(&mut self, hint: VolumeLocation) {
+    pub fn add_hint(&mut self, hint: VolumeLocation) {
         self.found.insert(hint.volume, hint);
     }
 
@@ -161,6 +174,7 @@ impl Resolution {
         context: &mut Context,
         own_configs: impl Iterator<Item = &'a Arc<VolumeConfig>>,
         budget: &mut QueryBudget,
+        checks: &mut NameChecks,
     ) -> Option<ResolutionResult> {
         let candidates = self.list_candidates(context, own_configs);
         let pinned_route = self.selector.id.and_then(|volume| context.routes.get(volume));
@@ -169,7 +183,7 @@ impl Resolution {
         } else if candidates.is_empty() {
             Err(self.advance_without_candidates(context, budget)?)
         } else {
-            self.choose_candidate(context, &candidates)?
+            self.choose_candidate(context, &candidates, checks)?
         };
         context.searches.cancel_target(self.get_search_target());
         Some(result)
@@ -217,6 +231,7 @@ impl Resolution {
         &mut self,
         context: &mut Context,
         candidates: &BTreeMap<VolumeId, BTreeSet<NodeId>>,
+        checks: &mut NameChecks,
     ) -> Option<ResolutionResult> {
         let now = context.now;
         self.hinted_at = now;
@@ -243,11 +258,8 @@ impl Resolution {
         if let [config] = &serving[..]
             && !self.has_other_owner(context, config, candidates.keys())
         {
-            // With one candidate, the store was asked only for a hint.
             let is_complete = self.selector.id.is_some()
-                || !((config.has_legacy_name && self.look_for_other_owner(context))
-                    || self.lookup.is_awaiting_host(now)
-                    || (self.contested_at.is_some() && self.lookup.is_awaiting_store(now)));
+                || (self.check_name(context, config, checks) && !self.lookup.is_awaiting_host(now));
             if is_complete {
                 return Some(Ok(config.clone()));
             }
@@ -260,17 +272,38 @@ impl Resolution {
         None
     }
 
-    /// Asks the store who owns the name, or else all hosts. Returns whether an answer may still come.
-    fn look_for_other_owner(&mut self, context: &mut Context) -> bool {
-        let now = context.now;
-        self.ask_store(context);
-        if self.lookup.get_store_answer_time().is_some() {
-            return false;
-        } else if self.lookup.is_awaiting_store(now) {
+    /// Asks the store and the hosts for another owner of the serving `config`'s name. Returns whether
+    /// they have answered, or count as unreachable.
+    fn check_name(
+        &mut self,
+        context: &mut Context,
+        config: &VolumeConfig,
+        checks: &mut NameChecks,
+    ) -> bool {
+        let volume = Some(config.volume);
+        let kinds = [NameKind::Generated, NameKind::Recovered];
+        if self.checked_volume == volume
+            || kinds.iter().any(|it| it.parse_id(&config.name) == volume)
+        {
             return true;
         }
-        context.searches.request_target(self.get_search_target(), now);
-        now < *self.searched_at.get_or_insert(now) + SEARCH_TIMEOUT
+        let token = self.check.filter(|(checked, _)| *checked == config.volume).map(|it| it.1);
+        let state = token.map_or(RoundState::Expired, |token| checks.get_state(token));
+        if state == RoundState::Expired {
+            let token = checks.add_check(config.into(), context.allocate_token());
+            self.check = Some((config.volume, token));
+            // An answer from before the volume served may be hours old. A silent store stays silent.
+            if let Some((stored, _)) = self.lookup.stored.take() {
+                self.lookup.store_asked_at = None;
+                if let StoredName::Present(location) = stored {
+                    self.add_hint(location);
+                }
+            }
+        }
+        if self.lookup.stored.is_none() {
+            self.ask_store(context);
+        }
+        state == RoundState::Complete && !self.lookup.is_awaiting_store(context.now)
     }
 
     /// Whether one of `candidates`, which has no majority, owns the name of the serving `config`.
@@ -282,13 +315,14 @@ impl Resolution {
     ) -> bool {
         let stored_owner = self.lookup.get_stored_location().map(|location| location.volume);
         let catalog = context.directory.get_catalog();
-        let is_unverified = config.has_legacy_name && self.lookup.get_store_answer_time().is_none();
         candidates.any(|&other| {
             let source =
                 context.routes.get(other).and_then(|it| it.config.as_ref()?.recovered_from);
-            let is_found_owner = is_unverified
-                && self.search_results.contains(&other)
-                && other != config.volume
+            // Between volumes of unknown order, the store decides.
+            let is_newer = (self.found.get(&other))
+                .is_some_and(|it| it.created_unix_time > config.created_unix_time);
+            let is_found_owner = self.rivals.contains(&(config.volume, other))
+                && (is_newer || stored_owner != Some(config.volume))
                 && config.recovered_from != Some(other)
                 && !catalog.is_leftover(&config.name, other);
             is_found_owner || catalog.is_name_owned_by(config, stored_owner, other, source)
@@ -366,7 +400,8 @@ impl Resolution {
             Some(context.id)
         } else {
             let answered = context.rng.choice(&self.lookup.answered).copied();
-            answered.or_else(|| context.directory.choose_next_host(&mut context.rng))
+            let relay = self.check.and_then(|(volume, _)| context.routes.get(volume)?.relay);
+            answered.or(relay).or_else(|| context.directory.choose_next_host(&mut context.rng))
         };
         let Some(reader) = reader else { return };
         self.lookup.store_asked_at = Some((asked_at.map_or(now, |(first_at, _)| first_at), now));

@@ -73,6 +73,7 @@ impl Gateway {
         self.recheck_handshakes();
         self.broadcast_graph.set_scheduling_delay(delay.estimate_delay(is_overloaded));
         self.advance_broadcasts();
+        self.probe_failed_links();
         self.advance_calls(None);
         self.publications.tick(&mut self.context);
         self.run_elections();

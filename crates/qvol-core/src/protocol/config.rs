@@ -145,9 +145,10 @@ pub struct VolumeConfig {
     pub is_deleted: bool,
     /// The volume that `qvol volume recover` made this one from.
     pub recovered_from: Option<VolumeId>,
-    /// A release before 0.3.0 created the volume, and may have given `name` to another one since.
+    /// Seconds since 1970 on the creating host's clock, or 0 for a volume from before 0.3.0. It orders
+    /// volumes of one name that no store has ordered.
     #[serde(default)]
-    pub has_legacy_name: bool,
+    pub created_unix_time: u64,
     /// Another volume that has been given `name`. While this is set, the plain name does not open this one.
     #[serde(default)]
     pub name_owner: Option<crate::VolumeLocation>,

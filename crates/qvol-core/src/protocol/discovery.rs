@@ -4,7 +4,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HostInfo, Incarnation, Slot, Stamp, VolumeConfig, WitnessedStamp};
+use crate::{
+    HostInfo, Incarnation, NodeId, Slot, Stamp, VolumeConfig, VolumeId, VolumeLocation,
+    WitnessedStamp,
+};
+
+/// The most [`NameCheck`]s in one message or broadcast.
+pub const MAX_NAME_CHECK_COUNT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -53,6 +59,42 @@ pub struct NameAnswer {
     pub token: u64,
     /// Each volume of this name that the sender holds or controls.
     pub locations: Vec<Location>,
+    /// How many hosts the sender knows.
+    pub host_count: usize,
+}
+
+/// Asks whether another volume than `volume`, which serves, may own `name`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NameCheck {
+    pub name: String,
+    pub volume: VolumeId,
+    /// See [`VolumeConfig::created_unix_time`].
+    pub created_unix_time: u64,
+}
+
+impl NameCheck {
+    /// Whether `other` is another volume that is newer, or of unknown order. An older one is a leftover.
+    pub(crate) fn may_predate(&self, other: &VolumeLocation) -> bool {
+        other.volume != self.volume
+            && (self.created_unix_time < other.created_unix_time || self.created_unix_time == 0)
+    }
+}
+
+impl From<&VolumeConfig> for NameCheck {
+    fn from(config: &VolumeConfig) -> Self {
+        let VolumeConfig { volume, created_unix_time, .. } = *config;
+        Self { name: config.name.clone(), volume, created_unix_time }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NameCheckAnswer {
+    /// A host passes the answer on to the standalone frontend that it has broadcast for.
+    pub asker: NodeId,
+    /// Of the [`crate::Message::CheckNames`] that this answers in full.
+    pub token: Option<u64>,
+    /// The volumes that may own a name instead.
+    pub rivals: Vec<(NameCheck, VolumeLocation)>,
     /// How many hosts the sender knows.
     pub host_count: usize,
 }

@@ -119,6 +119,15 @@ pub enum Message {
     },
     Image(crate::ImageMessage),
 
+    /// Asks a host for the volumes that may own these names instead. Without `checks`, it only causes a dial.
+    CheckNames {
+        token: u64,
+        checks: Vec<crate::NameCheck>,
+    },
+    NamesChecked(crate::NameCheckAnswer),
+    /// A standalone frontend asks a host to broadcast these for it.
+    StartNameChecks(Vec<crate::NameCheck>),
+
     // These stay within a process. They come last, because the wire numbers the variants.
     #[serde(skip)]
     ShardUpdate(Box<ShardUpdate>),
@@ -216,10 +225,10 @@ impl Message {
                 .iter()
                 .map(|segment| if let Segment::Data(bytes) = segment { bytes.len() } else { 8 })
                 .sum(),
-            Self::Broadcasts(batch) => batch
-                .iter()
-                .map(|(it, _)| 20 + 9 * it.targets.len() + 128 * usize::from(it.host.is_some()))
-                .sum(),
+            Self::Broadcasts(batch) => batch.iter().map(|(it, _)| it.estimate_bytes()).sum(),
+            Self::CheckNames { checks, .. } | Self::StartNameChecks(checks) => {
+                size_of_val(&**checks)
+            }
             Self::ShardUpdate(update) => {
                 CONFIG_BYTES * (1 + update.replicas.len() + update.tombstones.len())
             }
@@ -260,6 +269,8 @@ impl Message {
                 | Self::FindName { .. }
                 | Self::FindStoredName { .. }
                 | Self::StartSearch(_)
+                | Self::CheckNames { .. }
+                | Self::StartNameChecks(_)
         )
     }
 }

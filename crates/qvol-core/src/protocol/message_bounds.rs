@@ -23,6 +23,10 @@ impl Message {
             Self::ToController(_, FrontendMessage::ClientStates(answer)) => {
                 return answer.states.len() <= MAX_CLIENT_COUNT;
             }
+            Self::CheckNames { checks, .. } | Self::StartNameChecks(checks) => {
+                return checks.len() <= crate::MAX_NAME_CHECK_COUNT
+                    && checks.iter().all(|check| check.name.len() <= crate::MAX_NAME_LENGTH);
+            }
             Self::WitnessReport(report) => {
                 report.stamps.iter().map(|it| it.stamp.boot_number).fold(0, u64::max)
             }

@@ -137,6 +137,8 @@ impl World {
             catalog: machine.catalog.clone(),
             slots: Vec::from_iter(matches!(machine.role, Role::Host(_)).then_some(slot)),
         };
+        let mut gateway = Gateway::new(gateway_options);
+        gateway.disable_store();
         let shard_options = ShardOptions {
             node: machine.id,
             slot,
@@ -150,7 +152,7 @@ impl World {
         machine.has_power = true;
         machine.start_count += 1;
         machine.process = Some(Box::new(Process {
-            gateway: Gateway::new(gateway_options),
+            gateway,
             shard: shard.expect("the records decode"),
             further_shards: BTreeMap::new(),
             gateway_thread: Thread::default(),

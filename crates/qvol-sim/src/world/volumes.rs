@@ -124,6 +124,7 @@ impl World {
                 VolumeConfig::new(volume.id, volume.name.clone(), volume.size_bytes, voters);
             config.image = volume.image.clone();
             config.limits = self.options.limits;
+            config.created_unix_time = 1 + self.volumes.len() as u64;
             inject_fault(self);
             for host in hosts {
                 let call = HostCall::ActivateVolume(Box::new(config.clone()));

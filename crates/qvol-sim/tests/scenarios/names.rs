@@ -103,6 +103,51 @@ fn a_name_that_two_volumes_serve_is_refused() {
     }
 }
 
+/// One replica of the newer volume runs, on a host that shares nothing with the older volume.
+#[test]
+fn one_replica_of_a_newer_volume_keeps_the_name_from_the_older_in_a_cluster_of_any_size() {
+    for host_count in [8, 200] {
+        let mut cluster = Cluster::new(WorldOptions { host_count, ..build_options() }, 16 * 4096);
+        cluster.wait_for_controller(A);
+        let (name, frontend) = (cluster.get_config(VOLUME).name.clone(), host_count);
+        let volume = cluster.get_volume(VOLUME).id;
+        for node in [A, D, frontend] {
+            assert_eq!(resolve_name(&mut cluster, node, &name), Ok(volume));
+        }
+        cluster.recreate_volume(VOLUME, &[5, 6, 7]);
+        cluster.run_for(from_millis(500));
+        [5, 6].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.run_for(TIMEOUT);
+        for node in [A, D, frontend] {
+            let result = resolve_name(&mut cluster, node, &name);
+            assert!(matches!(result, Err(CallError::Refused(_))), "n{node}: {result:?}");
+        }
+        let pinned = cluster.add_pinned_client(D, VOLUME);
+        cluster.run_until(from_millis(100), |world| world.is_connected(pinned));
+    }
+}
+
+#[test]
+fn a_name_check_waits_for_no_host_whose_link_has_failed_and_asks_it_again_once_it_is_back() {
+    let mut cluster = Cluster::new(WorldOptions { host_count: 8, ..build_options() }, 16 * 4096);
+    cluster.wait_for_controller(A);
+    let name = cluster.get_config(VOLUME).name.clone();
+    resolve_name(&mut cluster, D, &name).unwrap();
+    cluster.crash(7);
+    cluster.run_for(from_millis(1000));
+    let start_time = cluster.get_time();
+    resolve_name(&mut cluster, D, &name).unwrap();
+    let duration = cluster.get_time() - start_time;
+    assert!(duration < from_millis(20), "the lookup took {duration:?}");
+
+    cluster.start_node(7);
+    cluster.recreate_volume(VOLUME, &[5, 6, 7]);
+    cluster.run_for(from_millis(2000));
+    [5, 6].into_iter().for_each(|node| cluster.crash(node));
+    cluster.intercept(Action::Drop, &[7], &[D], |it| !matches!(it, Message::NamesChecked(_)));
+    assert!(matches!(resolve_name(&mut cluster, D, &name), Err(CallError::Refused(_))));
+}
+
 #[test]
 fn an_uncommitted_deletion_does_not_block_a_handshake() {
     let mut cluster = Cluster::new(build_options(), 16 * 4096);

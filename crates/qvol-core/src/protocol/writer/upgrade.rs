@@ -172,7 +172,6 @@ pub(crate) fn convert_stored_config(mut fields: Map<String, Value>) -> serde_jso
     if !fields.contains_key(STATE_FIELD) {
         let state = StoredState::deserialize(&fields)?.convert();
         fields.insert(STATE_FIELD.to_owned(), serde_json::to_value(state)?);
-        fields.insert("has_legacy_name".to_owned(), true.into());
         fields.insert("may_have_imports".to_owned(), true.into());
         // These releases did not record whether an operator had chosen the hosts.
         let voters = fields.get("voters").and_then(Value::as_array).into_iter().flatten();

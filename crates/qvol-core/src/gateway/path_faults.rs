@@ -27,6 +27,11 @@ impl Gateway {
         let controllers = self.controllers.values();
         let served =
             Vec::from_iter(controllers.filter(|it| context.has_paths_to_quorum(it.get_config())));
+        for fault in faults.iter().filter(|it| it.relay.is_some()) {
+            if !context.path_faults.contains(fault) {
+                context.suspicions.record_relayed_answer(fault.peer, context.now);
+            }
+        }
         context.path_faults = faults.clone();
         for controller in served {
             let config = controller.get_config();

@@ -339,7 +339,8 @@ impl PathSelector {
 
     pub fn list_faults(&self) -> Vec<PathFault> {
         let faults = self.paths.iter().filter_map(|(peer, path)| {
-            let relay = path.route.relay.filter(|_| !path.is_impaired);
+            let relay = path.route.relay.or_else(|| path.trial.as_ref()?.get_winning_relay());
+            let relay = relay.filter(|_| !path.is_impaired);
             (path.is_impaired || relay.is_some()).then_some(PathFault { peer: *peer, relay })
         });
         faults.collect()

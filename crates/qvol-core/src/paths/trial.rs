@@ -118,6 +118,11 @@ impl Trial {
         best.map(|(relay, _)| *relay).filter(|_| !self.progress.contains_key(&self.current_relay))
     }
 
+    /// Returns the relay that has completed a probe while the current route has not.
+    pub fn get_winning_relay(&self) -> Option<NodeId> {
+        self.winner.filter(|_| self.current_round_trip.is_none())?.0
+    }
+
     pub fn get_deadline(&self) -> Option<Duration> {
         self.next_group_at.filter(|_| !self.alternatives.is_empty())
     }

@@ -26,6 +26,8 @@ const MAX_FALSE_ALARM_COUNT: u32 = 16;
 pub(crate) struct Suspicions {
     /// Until when a message from the node shows a false alarm.
     deadlines: BTreeMap<NodeId, Duration>,
+    /// Until when each node that has answered through a relay may still be changing its route.
+    rerouting_until: BTreeMap<NodeId, Duration>,
     /// When the last false alarm will be forgotten.
     forgotten_at: Duration,
 }
@@ -47,6 +49,12 @@ impl Suspicions {
     /// A node that has needed a new connection has most likely restarted.
     pub fn record_connection(&mut self, node: NodeId) {
         self.deadlines.remove(&node);
+    }
+
+    /// The node runs, so its silence is the fault of a path that is about to be replaced.
+    pub fn record_relayed_answer(&mut self, node: NodeId, now: Duration) {
+        self.rerouting_until.retain(|_, until| now < *until);
+        self.rerouting_until.insert(node, now + 2 * crate::paths::PROBE_TIMEOUT);
     }
 
     fn get_min_timeout(&self, now: Duration) -> Duration {
@@ -130,7 +138,10 @@ impl Probe {
             self.deadline = None;
             return None;
         }
-        if now < *self.deadline.get_or_insert(now + timeout) {
+        let deadline = self.deadline.get_or_insert(now + timeout);
+        *deadline =
+            context.suspicions.rerouting_until.get(&node).map_or(*deadline, |it| *it.max(deadline));
+        if now < *deadline {
             return Some(ProbeAction::SendProbe);
         }
         context.suspicions.add_suspect(node, now, now + failure_timeout);

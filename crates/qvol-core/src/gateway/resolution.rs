@@ -248,6 +248,15 @@ impl Resolution {
             self.contested_at = Some(now);
         }
         if self.selector.id.is_none() {
+            // The check will need the store, whose timeout can run while the volume starts.
+            let is_chosen = crate::validate_chosen_name(&self.selector.name).is_ok();
+            if is_chosen
+                && self.checked_volume.is_none()
+                && context.directory.get_own_host().is_some()
+                && self.lookup.store_asked_at.is_none()
+            {
+                self.ask_store(context);
+            }
             candidates.values().flatten().for_each(|node| _ = self.ask_host(context, *node));
         }
         let is_overdue = serving.is_empty() && now >= self.started_at + HINT_TIMEOUT;
@@ -292,8 +301,9 @@ impl Resolution {
         if state == RoundState::Expired {
             let token = checks.add_check(config.into(), context.allocate_token());
             self.check = Some((config.volume, token));
-            // An answer from before the volume served may be hours old. A silent store stays silent.
-            if let Some((stored, _)) = self.lookup.stored.take() {
+            // An answer from before the volume served may be hours old.
+            let is_old = |(_, at): &mut (_, Duration)| context.now > *at + CONFIRMATION_LIFETIME;
+            if let Some((stored, _)) = self.lookup.stored.take_if(is_old) {
                 self.lookup.store_asked_at = None;
                 if let StoredName::Present(location) = stored {
                     self.add_hint(location);

@@ -190,6 +190,13 @@ impl PathSelector {
         }
     }
 
+    /// Precedes the failure of a probe whose data the first hop's kernel has not acknowledged.
+    pub fn record_stall(&mut self, probe: Probe) {
+        if let Some(trial) = self.paths.get_mut(&probe.peer).and_then(|path| path.trial.as_mut()) {
+            trial.record_stall(probe);
+        }
+    }
+
     /// `round_trip` is the median of the probe's samples, or `None` if it has failed.
     pub fn finish_probe(&mut self, probe: Probe, round_trip: Option<Duration>, now: Duration) {
         let Some(path) = self.paths.get_mut(&probe.peer) else { return };

@@ -105,6 +105,15 @@ impl Trial {
         Some(Verdict::Switch { relay, round_trip })
     }
 
+    /// The peer's kernel has not acknowledged `probe`, so a peer that does not answer is not just busy.
+    pub fn record_stall(&mut self, probe: Probe) {
+        let is_direct = probe.relay.is_none() && self.current_relay.is_none();
+        if is_direct && self.symptom == Symptom::Unanswered && self.running_probes.contains(&probe)
+        {
+            self.symptom = Symptom::Stalled;
+        }
+    }
+
     pub fn record_progress(&mut self, probe: Probe, progress: ProbeProgress) {
         if self.running_probes.contains(&probe) {
             self.progress.insert(probe.relay, progress);

@@ -31,13 +31,16 @@ pub enum PathDefect {
     Delay(Duration),
 }
 
+/// The round trip, or how the probe failed.
+type ProbeResult = Result<Duration, Symptom>;
+
 /// What the transport of one process knows.
 pub(super) struct PathState {
     selector: PathSelector,
     /// By peer: the symptom, and from when until when it shows.
     symptoms: BTreeMap<NodeIndex, (Symptom, std::ops::Range<Duration>)>,
     /// With their end and their result.
-    probes: Vec<(Duration, Probe, Option<Duration>)>,
+    probes: Vec<(Duration, Probe, ProbeResult)>,
     /// The one scheduled [`Task::CheckPaths`] that counts.
     check_at: Option<Duration>,
 }
@@ -151,7 +154,10 @@ impl World {
         }
         let PathState { selector, symptoms, probes, .. } = state;
         for (_, probe, result) in probes.extract_if(.., |(end, ..)| *end <= now) {
-            selector.finish_probe(probe, result, now);
+            if result == Err(Symptom::Stalled) {
+                selector.record_stall(probe);
+            }
+            selector.finish_probe(probe, result.ok(), now);
         }
         symptoms.retain(|_, (_, period)| now < period.end);
         for (peer, (symptom, period)) in symptoms.iter_mut().filter(|(_, it)| it.1.start <= now) {
@@ -199,18 +205,21 @@ impl World {
     }
 
     /// Returns how long the probe takes, and its result.
-    fn run_probe(&mut self, node: NodeIndex, probe: Probe) -> (Duration, Option<Duration>) {
+    fn run_probe(&mut self, node: NodeIndex, probe: Probe) -> (Duration, ProbeResult) {
         let peer = self.get_node_index(probe.peer);
         let relay = probe.relay.map(|relay| self.get_node_index(relay));
         let handshake_count = HANDSHAKE_ROUND_TRIPS * (1 + u32::from(relay.is_some()));
         let latency = self.link_conditions.latency[Channel::Data as usize] * 2;
         let (mut duration, mut round_trip) = (Duration::ZERO, latency);
         for index in 0..handshake_count + ECHO_COUNT {
-            let [_, request] = self.cross_hops([node, peer], relay, usize::MAX);
+            let [first_hop, request] = self.cross_hops([node, peer], relay, usize::MAX);
             let [_, reply] = self.cross_hops([peer, node], relay, usize::MAX);
             match request.zip(reply).map(|(request, reply)| latency + request + reply) {
                 Some(time) if time < PROBE_TIMEOUT && self.is_responsive(peer) => round_trip = time,
-                _ => return (duration + PROBE_TIMEOUT, None),
+                _ if first_hop.is_none() => {
+                    return (duration + PROBE_TIMEOUT, Err(Symptom::Stalled));
+                }
+                _ => return (duration + PROBE_TIMEOUT, Err(Symptom::Unanswered)),
             }
             duration += round_trip;
             if index >= handshake_count && duration >= round_trip * handshake_count + STALL_TIMEOUT
@@ -218,6 +227,6 @@ impl World {
                 break;
             }
         }
-        (duration, Some(round_trip))
+        (duration, Ok(round_trip))
     }
 }

@@ -84,6 +84,10 @@ impl Paths {
         self.selector.record_progress(probe, progress);
     }
 
+    pub fn record_stall(&mut self, probe: Probe) {
+        self.selector.record_stall(probe);
+    }
+
     pub fn finish_probe(&mut self, probe: Probe, round_trip: Option<Duration>, uptime: Duration) {
         self.selector.finish_probe(probe, round_trip, uptime);
         self.has_selector_input = true;

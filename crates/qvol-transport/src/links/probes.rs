@@ -164,6 +164,16 @@ impl Links {
         let deadlines = probes.map(|(index, it)| (index, it.received_at + PROBE_TIMEOUT));
         let (silent, running): (Vec<_>, Vec<_>) = deadlines.partition(|(_, at)| *at <= self.now);
         for (index, _) in silent {
+            let connection = &self.connections[index];
+            if let Usage::OwnProbe(run) = &connection.usage
+                && self.now >= run.last_sent_at + STALL_TIMEOUT
+                && crate::read_tcp_info(connection.stream.get_socket()).is_ok_and(|info| {
+                    info.tcpi_unacked > 0
+                        && u128::from(info.tcpi_last_ack_recv) >= STALL_TIMEOUT.as_millis()
+                })
+            {
+                self.paths.record_stall(run.probe);
+            }
             self.close_connection(index, Some(ConnectionError::EchoTimeout(PROBE_TIMEOUT)));
         }
         running.into_iter().map(|(_, deadline)| deadline).min()

@@ -187,6 +187,15 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
                 format!("free space on {}, and resume its guest", full.join(" or ")),
             )
         }
+        VolumeState::Degraded | VolumeState::Rebuilding
+            if volume.replicas.iter().all(|replica| replica.lacks_image) =>
+        {
+            (
+                ProblemKind::DataCorrupt,
+                "reads of its unwritten blocks fail",
+                "start a host that had the image; see `qvol image list`".into(),
+            )
+        }
         VolumeState::Rebuilding => (
             ProblemKind::VolumeRebuilding,
             "rebuilding",
@@ -284,6 +293,7 @@ pub fn describe_defect(replica: &ReplicaReport) -> Option<String> {
             "is slow, not dead"
         }
         (None, ReplicaState::Unreachable, _) => "is unreachable",
+        (None, ..) if replica.lacks_image => "is waiting for its image",
         (None, _, ReplicaRole::Learner) => "is receiving a new replica",
         (None, ReplicaState::Stale, _) => "is stale",
         (None, ReplicaState::Complete, _) => return None,

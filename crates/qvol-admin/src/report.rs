@@ -278,6 +278,9 @@ pub struct ReplicaReport {
     /// It is unreachable although its host answers: its disk is not open or hangs, or its marker cannot be saved.
     #[serde(default)]
     pub is_disk_unavailable: bool,
+    /// The volume is a clone, and this disk has no whole copy of its image yet.
+    #[serde(default)]
+    pub lacks_image: bool,
     pub allocated_bytes: Option<u64>,
     pub resync: Option<ResyncProgress>,
 }

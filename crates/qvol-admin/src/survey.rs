@@ -285,9 +285,12 @@ impl Survey {
             _ => None,
         };
         let known_commit_index = replicas.iter().map(|status| status.commit_index).max();
+        let disk = self.answers.get(&member.node).and_then(|it| it.disks.get(&member.slot));
+        let lacks_image = (config.image.as_ref().zip(disk).filter(|_| has_answered))
+            .is_some_and(|(image, disk)| !disk.images.iter().any(|it| it.is_copy_of(image)));
         let state = match (own_status, controller_view) {
             _ if !has_answered => ReplicaState::Unreachable,
-            _ if fault.is_some() => ReplicaState::Stale,
+            _ if fault.is_some() || lacks_image => ReplicaState::Stale,
             (None, Some(MemberState::Complete)) => ReplicaState::Stale,
             (_, Some(state)) => state.into(),
             (Some(status), None) if Some(status.complete_index) >= known_commit_index => {
@@ -304,6 +307,7 @@ impl Survey {
             is_slow: member_status.is_some_and(|status| status.is_slow),
             is_copied: own_status.is_some_and(|it| it.condition == ReplicaCondition::Copied),
             is_disk_unavailable: !has_answered && self.answers.contains_key(&member.node),
+            lacks_image,
             allocated_bytes: own_status.map(|status| status.allocated_bytes),
             resync: own_status.and_then(|status| status.resync).map(|resync| ResyncProgress {
                 is_running: resync.is_running,
@@ -325,6 +329,7 @@ impl Survey {
             is_copied: false,
             is_disk_unavailable: !self.has_listed_replicas(*node)
                 && self.answers.contains_key(node),
+            lacks_image: false,
             allocated_bytes: None,
             resync: None,
         });

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, ops::Range, time::Instant};
 
 use qvol_catalog::moves::*;
 use qvol_core::{
-    COORDINATED_SAMPLE_COUNT, DiskLoad, NodeId, PlacementCandidate, Slot, VolumeId, choose_host,
+    COORDINATED_SAMPLE_COUNT, DiskLoad, ImageId, NodeId, PlacementCandidate, Slot, VolumeId,
+    choose_host,
 };
 
 const GIB: u64 = 1 << 30;
@@ -35,7 +36,8 @@ fn add_volumes(layout: &mut Layout, count: u64, hosts: [u64; 3], used_bytes: u64
             disk.provisioned_bytes += used_bytes;
         }
         let (size_bytes, replicas) = (used_bytes, replicas.into());
-        let volume = VolumeLayout { size_bytes, used_bytes, replicas, is_movable: true };
+        let volume =
+            VolumeLayout { size_bytes, used_bytes, image: None, replicas, is_movable: true };
         layout.volumes.insert(VolumeId(layout.volumes.len() as u64), volume);
     }
 }
@@ -67,6 +69,20 @@ fn six_volumes_beside_three_empty_hosts_need_nine_moves() {
         assert_eq!((moves.len(), moves[0].reason), (9, MoveReason::HighFill));
         assert!(layout.disks.values().all(|disk| disk.used_bytes == 9 * GIB / 2));
     }
+}
+
+#[test]
+fn a_clone_moves_only_to_a_disk_that_has_its_image_or_the_room_for_it() {
+    let plan_targets = |image_bytes, holder| {
+        let mut layout = build_layout(6, 0, 10 * GIB);
+        add_volumes(&mut layout, 8, [0, 1, 2], GIB / 2, false);
+        layout.volumes.values_mut().for_each(|it| it.image = Some((ImageId(1), image_bytes)));
+        layout.disks.get_mut(&(NodeId(holder), Slot(0))).unwrap().images.insert(ImageId(1));
+        Vec::from_iter(plan_all_moves(&mut layout).iter().map(|it| it.to.0.0))
+    };
+    assert_eq!(BTreeSet::from_iter(plan_targets(5 * GIB, 4)), [4].into());
+    let targets = plan_targets(GIB / 10, 4);
+    assert_eq!((targets[0], BTreeSet::from_iter(targets)), (4, [3, 4, 5].into()));
 }
 
 #[test]

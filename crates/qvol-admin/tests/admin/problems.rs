@@ -185,3 +185,21 @@ fn source_of_a_recovery_is_unavailable_until_it_is_deleted() {
     assert_contains(&problem, &format!("recovered as {name}"));
     assert_contains(&problem, &format!("`qvol volume delete vm --id {source} --without-majority`"));
 }
+
+#[test]
+fn clone_whose_image_no_replica_has_is_corrupt() {
+    let mut fleet = build_fleet([0, 1, 2]);
+    let origin = ImageOrigin {
+        volume: VolumeId(1),
+        snapshot: SnapshotId(1),
+        volume_name: "base".into(),
+        snapshot_name: "golden".into(),
+        size_bytes: 512,
+    };
+    let image = Image { origin, content: ImageContent::default() };
+    std::sync::Arc::make_mut(&mut fleet.get_controller("vm").config).image = Some(image.into());
+    for index in 0..3 {
+        fleet.get_host(index).disks.entry(Slot(0)).or_default();
+    }
+    assert_contains(&find_problem(fleet, "data_corrupt"), "is waiting for its image");
+}

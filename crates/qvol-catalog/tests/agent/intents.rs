@@ -298,3 +298,29 @@ fn create_waits_for_a_rack_that_has_returned_since_the_last_survey() {
     let nodes = cluster.create_volume(0, "late", &[]).unwrap().nodes;
     assert!(rack.iter().any(|index| nodes.contains(&get_node_id(*index))));
 }
+
+#[test]
+fn clone_whose_image_no_host_has_is_refused_also_as_a_recorded_intent() {
+    let origin = qvol_core::ImageOrigin {
+        volume: qvol_core::VolumeId(1),
+        snapshot: qvol_core::SnapshotId(1),
+        volume_name: "base".into(),
+        snapshot_name: "golden".into(),
+        size_bytes: SIZE_BYTES,
+    };
+    let image = Some(qvol_core::Image { origin, content: Default::default() }.into());
+    let spec = VolumeSpec { image, ..build_spec("disk", &[]) };
+    let mut cluster = Cluster::new(4);
+    let mut create =
+        |spec| get_single_location(cluster.run_operation(0, Operation::CreateVolumes(vec![spec])));
+    assert_error(create(spec.clone()), IntentError::Refused, "with a copy of its image");
+    let small_spec = VolumeSpec { size_bytes: 512, ..spec.clone() };
+    assert_error(create(small_spec), IntentError::Invalid, "cannot be smaller");
+
+    let action = records::Action::Create { spec, placement: None };
+    let intent = records::Intent { id: 1, unix_time: 0, action, history: None, last_error: None };
+    cluster.write_store(vec![(intent.get_key(), Some(serde_json::to_string(&intent).unwrap()))]);
+    cluster.wait_until("the intent is removed", |cluster| cluster.list_intents().is_empty());
+    assert!(cluster.list_volumes().is_empty());
+    cluster.create_volume(0, "disk", &[]).unwrap();
+}

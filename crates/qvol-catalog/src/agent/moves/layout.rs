@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qvol_core::{
-    CatalogCopy, DiskMode, DiskStatus, HostStatus, Member, MemberState, NodeId, REPLICA_COUNT,
-    Slot, VolumeId, VolumeState, VolumeStatus,
+    CatalogCopy, DiskMode, DiskStatus, HostStatus, ImageId, Member, MemberState, NodeId,
+    REPLICA_COUNT, Slot, VolumeId, VolumeState, VolumeStatus,
 };
 
 pub type DiskId = (NodeId, Slot);
@@ -23,6 +23,8 @@ pub struct DiskLayout {
     pub max_used_bytes: u64,
     /// Its host imports data or has seen a mass outage, so it takes only replicas of disks that fill.
     pub is_recovering: bool,
+    /// Those that `used_bytes` includes.
+    pub images: BTreeSet<ImageId>,
 }
 
 impl DiskLayout {
@@ -36,7 +38,16 @@ impl DiskLayout {
             provisioned_bytes: disk.provisioned_bytes,
             max_used_bytes: total_bytes.saturating_sub(disk.space.get_admission_floor_bytes(true)),
             is_recovering: false,
+            images: (disk.images.iter().filter_map(|copy| copy.get_image()))
+                .map(|image| image.get_id())
+                .collect(),
         }
+    }
+
+    /// Returns what a replica of `volume` takes here. A disk's first clone of an image brings that too.
+    pub(super) fn count_added_bytes(&self, volume: &VolumeLayout) -> u64 {
+        let image = volume.image.filter(|(id, _)| !self.images.contains(id));
+        volume.used_bytes.saturating_add(image.map_or(0, |(_, bytes)| bytes))
     }
 
     pub(super) fn get_fill(&self) -> u64 {
@@ -64,6 +75,8 @@ pub struct VolumeLayout {
     pub size_bytes: u64,
     /// What one complete replica takes.
     pub used_bytes: u64,
+    /// That of a clone, with the size of a copy.
+    pub image: Option<(ImageId, u64)>,
     /// The voters, once the change in progress has ended.
     pub replicas: Vec<ReplicaLayout>,
     /// False unless every voter is reachable, and complete or full. A change in progress counts as ended.
@@ -126,6 +139,7 @@ impl LayoutBuilder {
                 self.allocated_bytes.get(&(*volume, member.replica)).copied().unwrap_or_default()
             };
             let used_bytes = config.voters.iter().map(get_allocated_bytes).fold(0, u64::max);
+            let image = config.image.as_ref().map(|it| (it.get_id(), it.content.data_bytes));
             let mut voters = config.voters.clone();
             if let Some(incoming) = config.get_members().find(|it| !config.voters.contains(it)) {
                 let outgoing =
@@ -138,6 +152,8 @@ impl LayoutBuilder {
                 }
                 layout.disks.entry(get_disk_id(&incoming)).and_modify(|disk| {
                     disk.used_bytes += used_bytes.saturating_sub(get_allocated_bytes(&incoming));
+                    disk.used_bytes +=
+                        image.filter(|it| disk.images.insert(it.0)).map_or(0, |it| it.1);
                 });
                 let change = (outgoing.as_ref().map(get_disk_id), get_disk_id(&incoming));
                 layout.changes.insert(*volume, change);
@@ -161,9 +177,10 @@ impl LayoutBuilder {
                 is_local: status.frontends.contains(&voter.node),
             });
             let (size_bytes, replicas) = (config.size_bytes, replicas.collect());
-            layout
-                .volumes
-                .insert(*volume, VolumeLayout { size_bytes, used_bytes, replicas, is_movable });
+            layout.volumes.insert(
+                *volume,
+                VolumeLayout { size_bytes, used_bytes, image, replicas, is_movable },
+            );
         }
         layout
     }

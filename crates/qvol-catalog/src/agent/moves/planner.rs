@@ -2,6 +2,7 @@
 //!
 //! Each move lowers the first of these that it changes, so the moves reach a fixed point: the pairs of
 //! replicas that share a rack, the bytes above [`HIGH_FILL`], and the sum of each disk's bytes times its fill.
+//! A move that brings an image can raise the last, once for each image and disk.
 
 use std::{
     cmp::Reverse,
@@ -210,7 +211,7 @@ impl<'a> Planner<'a> {
         let is_empty_enough = |(fill, _): &&(u64, DiskId)| *fill <= max_fill;
         let is_admissible = |to: &DiskId| {
             let disk = &layout.disks[to];
-            let used_bytes = disk.used_bytes.saturating_add(volume.used_bytes);
+            let used_bytes = disk.used_bytes.saturating_add(disk.count_added_bytes(volume));
             !staying.contains(&to.0)
                 && (reason == MoveReason::HighFill || !disk.is_recovering)
                 && used_bytes <= disk.max_used_bytes
@@ -219,11 +220,17 @@ impl<'a> Planner<'a> {
         let count_per_rack = CANDIDATE_COUNT.div_ceil(self.disks_by_rack.len().max(1));
         let allowed = (self.disks_by_rack.iter())
             .filter(|(rack, _)| count_neighbors(&racks, rack) <= max_neighbor_count);
-        let targets = Vec::from_iter(allowed.flat_map(|(rack, disks)| {
+        let mut targets = Vec::from_iter(allowed.flat_map(|(rack, disks)| {
             let emptiest = disks.iter().take(MAX_SCANNED_DISK_COUNT).take_while(is_empty_enough);
             let admissible = emptiest.map(|(_, to)| *to).filter(is_admissible);
             admissible.take(count_per_rack).map(move |to| (rack, to))
         }));
+        // A disk that holds the image needs no copy of it.
+        let get_cost = |(rack, to): &(&String, DiskId)| {
+            (count_neighbors(&racks, rack), layout.disks[to].count_added_bytes(volume))
+        };
+        let min_cost = targets.iter().map(get_cost).min()?;
+        targets.retain(|target| get_cost(target) == min_cost);
         let candidates = Vec::from_iter(targets.iter().map(|(rack, to)| {
             let disk = &layout.disks[to];
             let available_bytes = disk.max_used_bytes - disk.used_bytes;
@@ -241,10 +248,15 @@ impl<'a> Planner<'a> {
         volume.replicas.retain(|replica| replica.disk != from);
         volume.replicas.push(ReplicaLayout { disk: to, is_pinned: false, is_local: false });
         let size_bytes = volume.size_bytes;
+        let added_bytes = self.layout.disks.get_mut(&to).map_or(bytes, |disk| {
+            let added_bytes = disk.count_added_bytes(volume);
+            disk.images.extend(volume.image.map(|(id, _)| id));
+            added_bytes
+        });
         self.volumes_by_disk.entry(from).or_default().remove(&(Reverse(bytes), id));
         self.volumes_by_disk.entry(to).or_default().insert((Reverse(bytes), id));
         self.update_disk(from, bytes, size_bytes, u64::saturating_sub);
-        self.update_disk(to, bytes, size_bytes, u64::saturating_add);
+        self.update_disk(to, added_bytes, size_bytes, u64::saturating_add);
         self.moves.push(planned);
     }
 

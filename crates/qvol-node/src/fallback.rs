@@ -35,7 +35,13 @@ impl FallbackFrontend {
         let role = Role::Frontend { id, preferred_controller: None };
         let options = Options {
             gateway: GatewayOptions { role, seed, ..gateway.clone() },
-            links: LinkOptions { credentials, instance: Some(instance), listener: None, seeds },
+            links: LinkOptions {
+                credentials,
+                instance: Some(instance),
+                listener: None,
+                seeds,
+                io_thread_count: 0,
+            },
             nbd: nbd.try_clone()?,
             cache_directory: None,
         };

@@ -48,6 +48,7 @@ fn start_loop(directory: &Path, nbd: NbdOptions) -> (Handle, JoinHandle<()>) {
             instance: Some("test".into()),
             listener: None,
             seeds: Vec::new(),
+            io_thread_count: 0,
         },
         nbd,
         cache_directory: Some(directory.into()),

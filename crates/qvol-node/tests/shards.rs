@@ -44,7 +44,13 @@ fn build_host() -> Host {
         catalog: CatalogCopy::default(),
         slots: Vec::new(),
     };
-    let links = LinkOptions { credentials, instance: None, listener: None, seeds: Vec::new() };
+    let links = LinkOptions {
+        credentials,
+        instance: None,
+        listener: None,
+        seeds: Vec::new(),
+        io_thread_count: 0,
+    };
     Host::new(Options { gateway, links, nbd: NbdOptions::default(), cache_directory: None })
         .unwrap()
 }

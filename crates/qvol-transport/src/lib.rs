@@ -7,6 +7,7 @@ pub mod credentials;
 pub mod durable_files;
 mod error;
 mod handshake;
+mod io_threads;
 mod keepalive;
 mod links;
 mod mailbox;
@@ -21,6 +22,7 @@ mod tunnel;
 pub mod wire;
 
 pub use error::ConnectionError;
+pub use io_threads::IoThreads;
 pub use keepalive::set_silence_timeout;
 pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links, Router};
 pub use pending::PendingConnections;

@@ -45,8 +45,8 @@ pub enum KeySchedule {
     Server(KernelConnection<ServerConnectionData>),
 }
 
-/// The key of one direction.
-struct TrafficKey {
+/// The key of one direction. It is not `Clone`, so no nonce is used twice.
+pub struct TrafficKey {
     key: LessSafeKey,
     iv: [u8; aead::NONCE_LEN],
     sequence: u64,
@@ -98,6 +98,21 @@ impl TrafficKey {
         Ok((padded[type_index], &padded[..type_index]))
     }
 
+    /// Appends to `output` the records that hold what `write_plaintext` writes.
+    pub fn write_data(
+        &mut self,
+        output: &mut Vec<u8>,
+        write_plaintext: impl FnOnce(&mut RecordWriter<'_>) -> Result<(), ConnectionError>,
+    ) -> Result<(), ConnectionError> {
+        let mut writer = RecordWriter { key: self, start: output.len(), output };
+        write_plaintext(&mut writer)?;
+        Ok(writer.seal_record()?)
+    }
+
+    pub fn write_close_notify(&mut self, output: &mut Vec<u8>) -> Result<(), Error> {
+        self.write_record(ALERT, &[WARNING_LEVEL, CLOSE_NOTIFY], output)
+    }
+
     fn write_record(
         &mut self,
         content_type: u8,
@@ -119,7 +134,8 @@ pub enum Record<'a> {
 
 pub struct RecordLayer {
     schedule: KeySchedule,
-    send_key: TrafficKey,
+    /// `None` while an I/O thread has it.
+    pub send_key: Option<Box<TrafficKey>>,
     receive_key: TrafficKey,
     /// The peer has asked for a key update before the next data.
     is_update_requested: bool,
@@ -128,7 +144,12 @@ pub struct RecordLayer {
 impl RecordLayer {
     pub fn new(secrets: ExtractedSecrets, schedule: KeySchedule) -> Result<Self, Error> {
         let (send_key, receive_key) = (TrafficKey::new(secrets.tx)?, TrafficKey::new(secrets.rx)?);
-        Ok(Self { schedule, send_key, receive_key, is_update_requested: false })
+        Ok(Self {
+            schedule,
+            send_key: Some(Box::new(send_key)),
+            receive_key,
+            is_update_requested: false,
+        })
     }
 
     /// Decrypts in place one whole `record`, as delimited by [`find_record`].
@@ -149,28 +170,17 @@ impl RecordLayer {
         }
     }
 
-    /// Appends to `output` the records that hold what `write_plaintext` writes.
-    pub fn write_data(
-        &mut self,
-        output: &mut Vec<u8>,
-        write_plaintext: impl FnOnce(&mut RecordWriter<'_>) -> Result<(), ConnectionError>,
-    ) -> Result<(), ConnectionError> {
-        if std::mem::take(&mut self.is_update_requested)
-            || self.send_key.sequence >= RECORDS_PER_KEY
-        {
-            self.send_key.write_record(HANDSHAKE, KEY_UPDATE, output)?;
-            self.send_key = TrafficKey::new(match &mut self.schedule {
+    /// Returns the key for the next data. If that is a new one, appends a KeyUpdate to `output`.
+    pub fn prepare_send_key(&mut self, output: &mut Vec<u8>) -> Result<&mut TrafficKey, Error> {
+        let key = self.send_key.as_deref_mut().ok_or(Error::EncryptError)?;
+        if std::mem::take(&mut self.is_update_requested) || key.sequence >= RECORDS_PER_KEY {
+            key.write_record(HANDSHAKE, KEY_UPDATE, output)?;
+            *key = TrafficKey::new(match &mut self.schedule {
                 KeySchedule::Client(schedule) => schedule.update_tx_secret()?,
                 KeySchedule::Server(schedule) => schedule.update_tx_secret()?,
             })?;
         }
-        let mut writer = RecordWriter { key: &mut self.send_key, start: output.len(), output };
-        write_plaintext(&mut writer)?;
-        Ok(writer.seal_record()?)
-    }
-
-    pub fn write_close_notify(&mut self, output: &mut Vec<u8>) -> Result<(), Error> {
-        self.send_key.write_record(ALERT, &[WARNING_LEVEL, CLOSE_NOTIFY], output)
+        Ok(key)
     }
 }
 
@@ -183,10 +193,6 @@ pub struct RecordWriter<'a> {
 }
 
 impl RecordWriter<'_> {
-    pub fn get_output_bytes(&self) -> usize {
-        self.output.len()
-    }
-
     fn seal_record(&mut self) -> Result<(), Error> {
         if self.output.len() > self.start {
             self.key.seal(APPLICATION_DATA, self.output, self.start)?;

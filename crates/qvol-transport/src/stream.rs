@@ -1,16 +1,19 @@
 //! One non-blocking TCP connection that carries frames over TLS.
 //!
-//! The caller lends the buffers, so an idle stream holds little more than its keys.
+//! The buffers belong to the caller or its thread, so an idle stream holds little more than its keys.
 
 use std::{
+    cell::RefCell,
     io::{self, Read},
     mem,
     net::{IpAddr, SocketAddr},
+    os::fd::AsRawFd,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::{Buf, Bytes};
-use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
+use mio::{Interest, Registry, Token, event::Event, net::TcpStream, unix::SourceFd};
 use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
 
@@ -18,8 +21,9 @@ use crate::{
     credentials::Identity,
     error::ConnectionError,
     handshake::{Handshake, PeerConfigs},
+    io_threads::{Spawner, Task},
     path_monitor::{Activity, MAX_SAMPLE_BYTES},
-    record::{Record, RecordLayer, RecordWriter, find_record},
+    record::{Record, RecordLayer, TrafficKey, find_record},
     send_window::SendWindow,
     socket::{configure_socket, connect_socket, write_available},
     tunnel::RELAY_MARKER,
@@ -28,6 +32,12 @@ use crate::{
 
 /// One write system call takes messages until it has this many bytes, which fit the L2 cache.
 const WRITE_BATCH_BYTES: usize = 256 << 10;
+/// Writing less takes about as long as passing it to an I/O thread.
+const MIN_TASK_BYTES: usize = 8 << 10;
+
+thread_local! {
+    static CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 /// What a stream receives, in this order.
 pub enum Input {
@@ -52,8 +62,21 @@ struct Session {
     unanswered_ping_count: usize,
 }
 
+/// What a batch of frames has left to do.
+struct WrittenBatch {
+    total_bytes: usize,
+    unsent: Bytes,
+}
+
+type WriteTask = Task<(Box<TrafficKey>, Result<WrittenBatch, ConnectionError>)>;
+
 pub struct Stream {
-    socket: TcpStream,
+    /// Shared only with `write_task`.
+    socket: Arc<TcpStream>,
+    /// It has the send key, so nothing else is written meanwhile.
+    write_task: Option<WriteTask>,
+    /// At most one echo request and one reply, which follow `write_task`.
+    waiting_echoes: Vec<Frame>,
     /// Exactly one of `dial`, `handshake` and `session` is present, until an error. A key share costs
     /// more than a refused dial, so the handshake starts only once TCP has connected.
     dial: Option<(PeerConfigs, IpAddr)>,
@@ -83,7 +106,9 @@ impl Stream {
 
     fn new(socket: TcpStream, handshake: Option<Handshake>) -> Self {
         Self {
-            socket,
+            socket: Arc::new(socket),
+            write_task: None,
+            waiting_echoes: Vec::new(),
             dial: None,
             handshake: handshake.map(Box::new),
             session: None,
@@ -110,7 +135,7 @@ impl Stream {
 
     /// Returns the socket, and the bytes that it has not taken yet.
     pub fn into_socket(self) -> (TcpStream, Bytes) {
-        (self.socket, self.unsent)
+        (Arc::into_inner(self.socket).expect("only a link starts a task"), self.unsent)
     }
 
     pub fn get_socket(&self) -> &TcpStream {
@@ -128,11 +153,15 @@ impl Stream {
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+        let socket = Arc::get_mut(&mut self.socket).ok_or(io::ErrorKind::ResourceBusy)?;
+        registry.register(socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut self.socket)
+        match Arc::get_mut(&mut self.socket) {
+            Some(socket) => registry.deregister(socket),
+            None => registry.deregister(&mut SourceFd(&self.socket.as_raw_fd())),
+        }
     }
 
     /// Returns whether [`Stream::read`] has anything to do after `event`.
@@ -151,7 +180,11 @@ impl Stream {
     }
 
     pub fn is_blocked(&self) -> bool {
-        self.dial.is_some() || !self.unsent.is_empty()
+        self.dial.is_some() || !self.unsent.is_empty() || self.has_write_task()
+    }
+
+    pub fn has_write_task(&self) -> bool {
+        self.write_task.is_some()
     }
 
     /// Whether a message of a volume with a backlog may follow.
@@ -174,7 +207,7 @@ impl Stream {
         now: Instant,
     ) -> Result<(usize, bool), ConnectionError> {
         let start = self.partial_record.len();
-        let read_bytes = match self.socket.read(&mut buffer[start..]) {
+        let read_bytes = match (&*self.socket).read(&mut buffer[start..]) {
             Ok(0) => return Err(ConnectionError::Closed),
             Ok(read_bytes) => read_bytes,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok((0, false)),
@@ -204,6 +237,9 @@ impl Stream {
                 None => self.restart_handshake(address, &configs),
             };
         }
+        if self.unsent.is_empty() {
+            return Ok(());
+        }
         self.activity = self.activity.max(Activity::Bytes);
         let written_bytes = write_available(&self.socket, &self.unsent)?;
         self.unsent.advance(written_bytes);
@@ -215,13 +251,13 @@ impl Stream {
     }
 
     pub fn write_hello(&mut self, hello: &Hello) -> Result<(), ConnectionError> {
-        self.write_plaintext(|writer| hello.write(WIRE_VERSIONS, writer))
+        self.write_records(|key, output| {
+            key.write_data(output, |writer| hello.write(WIRE_VERSIONS, writer))
+        })
     }
 
     pub fn write_echo_request(&mut self, padding_bytes: usize) -> Result<(), ConnectionError> {
-        self.write_plaintext(|writer| {
-            Frame::EchoRequest(vec![0; padding_bytes].into()).write(writer)
-        })
+        self.write_echo(Frame::EchoRequest(vec![0; padding_bytes].into()))
     }
 
     pub fn write_echo_reply(
@@ -230,66 +266,88 @@ impl Stream {
         scheduling_delay: Duration,
     ) -> Result<(), ConnectionError> {
         if !self.has_unsent_echo {
-            self.write_plaintext(|writer| {
-                Frame::EchoReply { padding, scheduling_delay }.write(writer)
-            })?;
+            self.write_echo(Frame::EchoReply { padding, scheduling_delay })?;
             self.has_unsent_echo = self.is_blocked();
         }
         Ok(())
     }
 
-    fn write_plaintext(
-        &mut self,
-        write_frame: impl FnOnce(&mut RecordWriter<'_>) -> Result<(), ConnectionError>,
-    ) -> Result<(), ConnectionError> {
-        let mut output = Vec::new();
-        self.get_session()?.records.write_data(&mut output, write_frame)?;
-        Ok(self.write(&output)?)
+    fn write_echo(&mut self, frame: Frame) -> Result<(), ConnectionError> {
+        if self.has_write_task() {
+            self.waiting_echoes.push(frame);
+            return Ok(());
+        }
+        self.write_records(|key, output| key.write_data(output, |writer| frame.write(writer)))
     }
 
     pub fn write_close_notify(&mut self) -> Result<(), ConnectionError> {
+        self.write_records(|key, output| Ok(key.write_close_notify(output)?))
+    }
+
+    fn write_records(
+        &mut self,
+        encrypt: impl FnOnce(&mut TrafficKey, &mut Vec<u8>) -> Result<(), ConnectionError>,
+    ) -> Result<(), ConnectionError> {
         let mut output = Vec::new();
-        self.get_session()?.records.write_close_notify(&mut output)?;
+        encrypt(self.get_session()?.records.prepare_send_key(&mut output)?, &mut output)?;
         Ok(self.write(&output)?)
     }
 
-    /// Takes one batch from `pop_message`, which is told whether the window is open, encrypts it in
-    /// `buffer` and writes it with one system call. Returns its size in bytes.
+    /// Takes one batch from `pop_message`, which is told whether the window is open, and writes it with
+    /// one system call, here or in a task. The stream must not be blocked, and `frames` must be empty.
+    /// Returns the bytes that this thread encrypted.
     pub fn write_messages(
         &mut self,
-        mut pop_message: impl FnMut(bool) -> Option<Envelope>,
-        buffer: &mut Vec<u8>,
+        pop_message: impl FnMut(bool) -> Option<(Envelope, usize)>,
+        frames: &mut Vec<Frame>,
+        spawner: Option<Spawner<'_>>,
         now: Instant,
     ) -> Result<usize, ConnectionError> {
-        buffer.clear();
-        buffer.shrink_to(4 * WRITE_BATCH_BYTES);
-        let Session { records, window, unanswered_ping_count, .. } = self.get_session()?;
-        records.write_data(buffer, |writer| {
-            if let ping_count @ 1.. = mem::take(unanswered_ping_count) {
-                Frame::Pong { ping_count }.write(writer)?;
-            }
-            while writer.get_output_bytes() < WRITE_BATCH_BYTES
-                && let Some(envelope) = pop_message(window.is_open())
-            {
-                let start = writer.get_output_bytes();
-                Frame::Message(envelope).write(writer)?;
-                if window.record_message((writer.get_output_bytes() - start) as u64, now) {
-                    Frame::Ping.write(writer)?;
-                }
-            }
-            if window.try_probe(now) {
-                Frame::Ping.write(writer)?;
-            }
-            Ok(())
-        })?;
         self.activity = Activity::Messages;
-        self.write(buffer)?;
-        Ok(buffer.len())
+        let session = self.session.as_deref_mut().ok_or(rustls::Error::HandshakeNotComplete)?;
+        let mut key_update = Vec::new();
+        session.records.prepare_send_key(&mut key_update)?;
+        let batch_bytes = session.collect_batch(pop_message, frames, now);
+        let mut key = session.records.send_key.take().ok_or(rustls::Error::EncryptError)?;
+        let Some(spawner) = spawner.filter(|_| batch_bytes >= MIN_TASK_BYTES) else {
+            let result = write_batch(&self.socket, &mut key, &key_update, frames);
+            frames.clear();
+            return self.finish_batch(key, result);
+        };
+        let (socket, frames) = (self.socket.clone(), Vec::from_iter(frames.drain(..)));
+        self.write_task = Some(spawner.start_task(move || {
+            let result = write_batch(&socket, &mut key, &key_update, &frames);
+            (key, result)
+        }));
+        Ok(0)
+    }
+
+    /// If the task has finished, returns the bytes that it encrypted.
+    pub fn finish_write_task(&mut self) -> Result<Option<usize>, ConnectionError> {
+        let Some((key, result)) = Task::take_result(&mut self.write_task) else { return Ok(None) };
+        let total_bytes = self.finish_batch(key, result)?;
+        // The socket may have reported room while the task had its result.
+        self.write_unsent()?;
+        for frame in mem::take(&mut self.waiting_echoes) {
+            self.write_echo(frame)?;
+        }
+        self.has_unsent_echo &= self.is_blocked();
+        Ok(Some(total_bytes))
+    }
+
+    fn finish_batch(
+        &mut self,
+        key: Box<TrafficKey>,
+        result: Result<WrittenBatch, ConnectionError>,
+    ) -> Result<usize, ConnectionError> {
+        let WrittenBatch { total_bytes, unsent } = result?;
+        (self.get_session()?.records.send_key, self.unsent) = (Some(key), unsent);
+        Ok(total_bytes)
     }
 
     /// Stops the probes of [`configure_socket`]: from here on, the protocol's retries do their job.
     pub fn disable_keepalive(&self) -> io::Result<()> {
-        SockRef::from(&self.socket).set_keepalive(false)
+        SockRef::from(&*self.socket).set_keepalive(false)
     }
 
     fn write(&mut self, ciphertext: &[u8]) -> io::Result<()> {
@@ -341,7 +399,50 @@ impl Stream {
     }
 }
 
+/// Writes `prefix`, and then the records of `frames`.
+fn write_batch(
+    socket: &TcpStream,
+    key: &mut TrafficKey,
+    prefix: &[u8],
+    frames: &[Frame],
+) -> Result<WrittenBatch, ConnectionError> {
+    CIPHERTEXT.with_borrow_mut(|buffer| {
+        buffer.clear();
+        buffer.shrink_to(4 * WRITE_BATCH_BYTES);
+        buffer.extend_from_slice(prefix);
+        key.write_data(buffer, |writer| frames.iter().try_for_each(|frame| frame.write(writer)))?;
+        let unsent = Bytes::copy_from_slice(&buffer[write_available(socket, buffer)?..]);
+        Ok(WrittenBatch { total_bytes: buffer.len(), unsent })
+    })
+}
+
 impl Session {
+    /// Appends the next batch to `frames`, and returns the estimated size of its messages.
+    fn collect_batch(
+        &mut self,
+        mut pop_message: impl FnMut(bool) -> Option<(Envelope, usize)>,
+        frames: &mut Vec<Frame>,
+        now: Instant,
+    ) -> usize {
+        if let ping_count @ 1.. = mem::take(&mut self.unanswered_ping_count) {
+            frames.push(Frame::Pong { ping_count });
+        }
+        let mut batch_bytes = 0;
+        while batch_bytes < WRITE_BATCH_BYTES
+            && let Some((envelope, bytes)) = pop_message(self.window.is_open())
+        {
+            batch_bytes += bytes;
+            frames.push(Frame::Message(envelope));
+            if self.window.record_message(bytes as u64, now) {
+                frames.push(Frame::Ping);
+            }
+        }
+        if self.window.try_probe(now) {
+            frames.push(Frame::Ping);
+        }
+        batch_bytes
+    }
+
     fn process_record(
         &mut self,
         record: &mut [u8],

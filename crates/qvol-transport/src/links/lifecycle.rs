@@ -297,6 +297,11 @@ impl Links {
     /// `error` is `None` if the connection is merely not needed.
     pub(super) fn close_connection(&mut self, index: usize, error: Option<ConnectionError>) {
         let Some(mut connection) = self.connections.try_remove(index) else { return };
+        if connection.stream.has_write_task() {
+            // The task keeps the socket open, and its token is about to be reused.
+            _ = connection.stream.deregister(&self.registry);
+            self.writing_connections.retain(|other| *other != index);
+        }
         let peer_version = match error {
             Some(ConnectionError::Version { peer_version }) => Some(peer_version),
             Some(ConnectionError::LegacyVersion) => Some(0),

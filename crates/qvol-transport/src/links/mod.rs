@@ -58,12 +58,13 @@ use crate::{
     credentials::{Credentials, Identity, PeerCertificate},
     error::ConnectionError,
     handshake::PeerConfigs,
+    io_threads::IoThreads,
     mailbox::Mailbox,
     path_monitor::PathMonitor,
     pending::{MAX_PENDING_COUNT, PendingConnections},
     stream::{Input, Stream},
     tunnel::Tunnels,
-    wire::Envelope,
+    wire::{Envelope, Frame},
 };
 
 /// A paused peer accepts TCP but never answers. Long, so that a host that is merely overloaded by
@@ -93,6 +94,8 @@ pub struct LinkOptions {
     pub listener: Option<TcpListener>,
     /// `HOST:PORT` addresses that are dialed at the start, and again whenever no host is reachable.
     pub seeds: Vec<String>,
+    /// The size of the pool of [`IoThreads`].
+    pub io_thread_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -162,7 +165,10 @@ pub struct Links {
     events: Vec<LinkEvent>,
     inputs: Vec<Input>,
     read_buffer: Vec<u8>,
-    write_buffer: Vec<u8>,
+    frames: Vec<Frame>,
+    io_threads: IoThreads,
+    /// The connections that have a write task.
+    writing_connections: Vec<usize>,
     start_time: Instant,
     now: Instant,
     /// When to look at timeouts and redials.
@@ -225,7 +231,7 @@ impl Links {
         registry: &Registry,
         tokens: Range<usize>,
     ) -> io::Result<Self> {
-        let LinkOptions { credentials, instance, listener, seeds } = options;
+        let LinkOptions { credentials, instance, listener, seeds, io_thread_count } = options;
         let listener = listener.map(|listener| {
             listener.set_nonblocking(true)?;
             socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
@@ -233,7 +239,7 @@ impl Links {
             registry.register(&mut listener, Token(tokens.start), Interest::READABLE)?;
             io::Result::Ok(listener)
         });
-        let router = Arc::new(Router::new(credentials, instance)?);
+        let router = Arc::new(Router::new(credentials, instance, io_thread_count)?);
         let mut links = Self::for_part(router, Part::Gateway, registry, tokens)?;
         links.listener = listener.transpose()?;
         links.seeds = seeds.into_iter().map(Seed::new).collect();
@@ -262,6 +268,12 @@ impl Links {
         let token = Token(tokens.start + MAILBOX_TOKEN);
         let mailbox = Arc::new(Mailbox::new(MAX_MAILBOX_BYTES, &registry, token)?);
         router.insert_mailbox(part, mailbox.clone())?;
+        let own_mailbox = mailbox.clone();
+        let io_threads = IoThreads::new(router.get_io_pool(), move || {
+            // A full mailbox causes an iteration too.
+            _ = own_mailbox.push(Mail::TaskFinished, 0);
+            own_mailbox.wake_receiver();
+        });
         let tunnels = Tunnels::new(&mut tokens);
         Ok(Self {
             id,
@@ -287,7 +299,9 @@ impl Links {
             events: Vec::new(),
             inputs: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
-            write_buffer: Vec::new(),
+            frames: Vec::new(),
+            io_threads,
+            writing_connections: Vec::new(),
             start_time: now,
             now,
             next_maintenance_time: now,
@@ -303,6 +317,10 @@ impl Links {
 
     pub fn get_router(&self) -> &Arc<Router> {
         &self.router
+    }
+
+    pub fn get_io_threads(&mut self) -> &mut IoThreads {
+        &mut self.io_threads
     }
 
     /// Adds or updates the `HOST:PORT` addresses of hosts.
@@ -373,6 +391,7 @@ impl Links {
         if now >= self.next_maintenance_time {
             self.run_maintenance();
         }
+        self.finish_write_tasks();
         self.run_path_checks();
         let (mut budget, mut dial_budget) = (WorkBudget::default(), HANDSHAKE_STEPS_PER_ITERATION);
         let ready_count = self.ready_links.len();

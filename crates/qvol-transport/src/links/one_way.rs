@@ -91,7 +91,7 @@ impl Links {
         let node = key.peer.node;
         if self.peers.get_or_insert_link(key).sender.is_none()
             && (self.part != Part::Gateway || self.peers.find_working_link(node).is_some())
-            && let Some(envelope) = self.peers.pop_message(key, true)
+            && let Some((envelope, _)) = self.peers.pop_message(key, true)
         {
             self.send_over_any_link(node, envelope);
         }

@@ -119,8 +119,8 @@ impl Peers {
         true
     }
 
-    /// Unless `has_room`, only a volume with a short backlog may send.
-    pub fn pop_message(&mut self, key: LinkKey, has_room: bool) -> Option<Envelope> {
+    /// Unless `has_room`, only a volume with a short backlog may send. Also returns the estimated size.
+    pub fn pop_message(&mut self, key: LinkKey, has_room: bool) -> Option<(Envelope, usize)> {
         let link = self.links.get_mut(&key)?;
         let (flow, size, _) = link.queue.peek()?;
         if !has_room && link.queue.get_backlog(flow).cost > MAX_LIGHT_BYTES as u64 {
@@ -128,7 +128,7 @@ impl Peers {
         }
         link.last_progress = self.push_count;
         self.queued_bytes -= size as usize;
-        link.queue.pop().map(|(_, message)| message)
+        link.queue.pop().map(|(_, message)| (message, size as usize))
     }
 
     pub fn clear_queue(&mut self, key: LinkKey) {

@@ -23,6 +23,7 @@ use crate::credentials::Identity;
 use crate::{
     credentials::{Credentials, Role},
     error::ConnectionError,
+    io_threads::Pool,
     mailbox::Mailbox,
     wire::{Hello, Purpose},
 };
@@ -41,6 +42,7 @@ pub struct Router {
     /// Since 1970.
     start_time: Duration,
     instance: Option<String>,
+    io_pool: Arc<Pool>,
     state: Mutex<State>,
     mailboxes: RwLock<BTreeMap<Part, Arc<Mailbox<Mail>>>>,
 }
@@ -61,7 +63,11 @@ struct State {
 }
 
 impl Router {
-    pub(super) fn new(credentials: Credentials, instance: Option<String>) -> io::Result<Self> {
+    pub(super) fn new(
+        credentials: Credentials,
+        instance: Option<String>,
+        io_thread_count: usize,
+    ) -> io::Result<Self> {
         let id = credentials.get_identity().get_node_id(instance.as_deref());
         let id = id.map_err(io::Error::other)?;
         let start_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -72,6 +78,7 @@ impl Router {
             incarnation: Incarnation(RandomState::new().hash_one(id)),
             start_time,
             instance,
+            io_pool: Arc::new(Pool::new(io_thread_count)),
             state: Mutex::new(State { birth_time, ..State::default() }),
             mailboxes: RwLock::default(),
         })
@@ -116,6 +123,10 @@ impl Router {
     /// Whether that newer process probably still runs.
     pub fn is_refused_as_duplicate(&self, now: Instant) -> bool {
         self.lock_state().refused_at.is_some_and(|at| now < at + REFUSAL_DURATION)
+    }
+
+    pub(super) fn get_io_pool(&self) -> Arc<Pool> {
+        self.io_pool.clone()
     }
 
     pub(super) fn get_credentials(&self) -> &Credentials {

@@ -24,6 +24,8 @@ pub enum Mail {
     /// For the gateway, which chooses the routes.
     Symptom(NodeId, Symptom),
     AnnouncedRoute(NodeId, PeerRoute),
+    /// From an I/O thread. It only causes an iteration.
+    TaskFinished,
 }
 
 /// What one thread has learned about a peer, which concerns the links of all threads.
@@ -264,6 +266,7 @@ impl Links {
                 Mail::Connection(key, connection) => self.adopt_connection(key, *connection),
                 Mail::Symptom(node, symptom) => self.report_symptom(node, symptom),
                 Mail::AnnouncedRoute(node, route) => self.merge_route(node, route),
+                Mail::TaskFinished => {}
                 Mail::DialBack(key) => self.dial_back(key),
                 Mail::PeerChange(node, change) => self.apply_peer_change(node, change),
             }

@@ -32,9 +32,9 @@ impl Links {
             && connection.is_established()
             && connection.stream.needs_pong()
         {
-            let buffer = &mut self.write_buffer;
             self.metrics.sent_bytes +=
-                connection.stream.write_messages(|_| None, buffer, self.now)? as u64;
+                connection.stream.write_messages(|_| None, &mut self.frames, None, self.now)?
+                    as u64;
         }
         Ok(())
     }
@@ -99,15 +99,40 @@ impl Links {
             is_waiting = message.is_none() && !is_window_open;
             message.inspect(|_| self.metrics.sent_messages += 1)
         };
-        match connection.stream.write_messages(pop_message, &mut self.write_buffer, self.now) {
+        let spawner = self.io_threads.get_spawner();
+        match connection.stream.write_messages(pop_message, &mut self.frames, spawner, self.now) {
             Ok(written_bytes) => {
                 self.metrics.sent_bytes += written_bytes as u64;
                 budget.charge_call(written_bytes);
             }
             Err(error) => return self.close_connection(index, Some(error)),
         }
-        if !is_waiting {
+        if connection.stream.has_write_task() {
+            self.writing_connections.push(index);
+        } else if !is_waiting {
             self.mark_link_ready(key);
+        }
+    }
+
+    pub(super) fn finish_write_tasks(&mut self) {
+        let mut position = 0;
+        while let Some(&index) = self.writing_connections.get(position) {
+            let Some(result) = self.connections[index].stream.finish_write_task().transpose()
+            else {
+                position += 1;
+                continue;
+            };
+            self.writing_connections.swap_remove(position);
+            self.schedule_path_check();
+            if let Some(key) = self.connections[index].link {
+                self.mark_link_ready(key);
+            }
+            let result = result.map(|bytes| self.metrics.sent_bytes += bytes as u64);
+            if let Err(error) = result.and_then(|()| self.answer_pings(index)) {
+                // That may close others.
+                self.close_connection(index, Some(error));
+                position = 0;
+            }
         }
     }
 }

@@ -77,6 +77,7 @@ impl AttachArgs {
                 instance: Some(instance),
                 listener: None,
                 seeds: config.list_peer_addresses(),
+                io_thread_count: config.node.get_io_thread_count(),
             },
             nbd: NbdOptions {
                 unix_listener: listeners.unix,

@@ -90,6 +90,7 @@ impl NodeArgs {
                 instance: None,
                 listener: Some(peer_listener),
                 seeds: config.seeds.clone(),
+                io_thread_count: host.get_io_thread_count(),
             },
             nbd: NbdOptions {
                 unix_listener: nbd_listeners.unix,

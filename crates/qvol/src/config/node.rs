@@ -63,6 +63,7 @@ pub struct NodeConfig {
     #[serde(with = "super::duration")]
     pub third_copy_delay: Duration,
     pub busy_poll: bool,
+    pub io_threads: Option<u8>,
     pub scrub_rate: Size,
     pub resync_concurrency: u32,
     pub resync_max_rate: Size,
@@ -126,6 +127,7 @@ impl Default for NodeConfig {
             replace_delay: settings.replace_delay,
             third_copy_delay: settings.third_copy_delay,
             busy_poll: settings.busy_poll,
+            io_threads: None,
             scrub_rate: Size(settings.scrub_rate.0),
             resync_concurrency: settings.resync.concurrency,
             resync_max_rate: Size(settings.resync.max_rate.0),
@@ -306,6 +308,11 @@ impl NodeConfig {
     /// Depends on no other setting, so a restore is noticed even if the config changes with it.
     pub fn get_runtime_marker_directory(&self, cluster: ClusterId, name: &str) -> PathBuf {
         self.runtime_directory.join(format!("{name}-{cluster}"))
+    }
+
+    pub fn get_io_thread_count(&self) -> usize {
+        let get_core_count = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.io_threads.map_or_else(|| (get_core_count() / 8).min(4), usize::from)
     }
 
     pub fn get_settings(&self) -> Settings {

@@ -98,6 +98,7 @@ impl RawFrontend {
             instance: Some("test".into()),
             listener: None,
             seeds: Vec::new(),
+            io_thread_count: 0,
         };
         let poll = Poll::new().unwrap();
         let mut links = Links::new(options, poll.registry(), 0..100).unwrap();

@@ -3,6 +3,7 @@
 mod addressing;
 mod bad_input;
 mod delivery;
+mod io_threads;
 mod network_faults;
 mod paths;
 mod shards;
@@ -81,6 +82,7 @@ impl TestNode {
             instance: instance.map(str::to_owned),
             listener: instance.is_none().then_some(listener),
             seeds: seeds.iter().map(|seed| seed.to_string()).collect(),
+            io_thread_count: 2,
         };
         let poll = Poll::new().unwrap();
         let links = Links::new(options, poll.registry(), 100..10_000).unwrap();

@@ -169,7 +169,7 @@ impl Cluster {
         if !catalog.volumes.contains_key(name) {
             match self.call(Call::FindVolume(name.into()), LOOKUP_TIMEOUT).await {
                 Ok(Reply::Location(location)) => {
-                    Arc::make_mut(&mut catalog.volumes).insert(name.to_owned(), location);
+                    catalog.volumes.insert(name.to_owned(), location);
                 }
                 Err(CallError::NotFound) if self.is_name_unused(&catalog, name).await => {
                     return Err(ApiError::volume_not_found(name));

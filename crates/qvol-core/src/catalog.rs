@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
 use crate::{BASE_FEATURE_LEVEL, ClusterPolicy, Member, NodeId, VolumeConfig, VolumeId};
@@ -133,14 +134,37 @@ pub enum StoredName {
     Unknown,
 }
 
+/// By volume name. A changed copy shares the rest of its tree with the original, so changing or
+/// comparing the two costs only the difference.
+pub type VolumeTable = imbl::OrdMap<String, VolumeLocation>;
+
+/// A name whose location differs between two [`VolumeTable`]s.
+pub struct VolumeChange<'a> {
+    pub name: &'a String,
+    pub old: Option<&'a VolumeLocation>,
+    pub new: Option<&'a VolumeLocation>,
+}
+
+pub fn list_volume_changes<'a>(
+    old: &'a VolumeTable,
+    new: &'a VolumeTable,
+) -> impl Iterator<Item = VolumeChange<'a>> {
+    old.diff(new).map(|item| match item {
+        DiffItem::Add(name, new) => VolumeChange { name, old: None, new: Some(new) },
+        DiffItem::Remove(name, old) => VolumeChange { name, old: Some(old), new: None },
+        DiffItem::Update { old: (name, old), new: (_, new) } => {
+            VolumeChange { name, old: Some(old), new: Some(new) }
+        }
+    })
+}
+
 /// The maps are shared, so cloning is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CatalogCopy {
     pub hosts: Arc<BTreeMap<NodeId, HostInfo>>,
     #[serde(default)]
     pub policy: Arc<ClusterPolicy>,
-    /// By volume name.
-    pub volumes: Arc<BTreeMap<String, VolumeLocation>>,
+    pub volumes: VolumeTable,
     /// By name, the other volumes that have it. Empty unless the store lost that name, or a release
     /// before 0.3.0 reused it.
     pub duplicates: Arc<BTreeMap<String, Vec<VolumeLocation>>>,

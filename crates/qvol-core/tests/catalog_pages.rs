@@ -21,7 +21,7 @@ fn build_catalog(name_count: u64) -> CatalogCopy {
         }
     }
     CatalogCopy {
-        volumes: Arc::new(volumes.into_iter().collect()),
+        volumes: volumes.into_iter().collect(),
         duplicates: Arc::new(duplicates),
         abandoned_volumes: Arc::new(abandoned),
         store_version: (1, name_count),
@@ -117,7 +117,7 @@ fn a_frontend_follows_a_changing_catalog_at_a_rate_that_is_independent_of_its_si
         let mut pair = Pair::new(build_frontend_role(), catalog.clone());
         for index in 0..DURATION_SECONDS {
             let location = VolumeLocation::new(VolumeId(index as u64), Vec::new());
-            Arc::make_mut(&mut catalog.volumes).insert("changing".into(), location);
+            catalog.volumes.insert("changing".into(), location);
             pair.source.start_call(0, Call::SetCatalog(catalog.clone()), STEP);
             (0..10).for_each(|_| pair.run_step());
         }

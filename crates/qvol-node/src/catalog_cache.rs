@@ -15,19 +15,22 @@ use std::{
 use qvol_core::{CatalogCopy, ClusterPolicy, compute_checksum};
 
 mod legacy;
+mod records;
 
 pub const CATALOG_FILE: &str = "catalog";
 /// Holds the last working address of each host name.
 pub const ADDRESS_FILE: &str = "addresses";
 
-/// Ends with the format's version. The CRC32C of the catalog in CBOR, and that CBOR, follow. Its
-/// fields are named, so a new one with a default needs no new version.
+/// Ends with the format's version. The [`records`] follow. Their fields are named, so a new one with a
+/// default needs no new version.
 const MAGIC: &[u8] = b"qvolcat5";
 /// Each names a second link to the file that one version saves, the current version first. An earlier
 /// program replaces the file with an empty catalog before it refuses the data directory.
 const LINK_EXTENSIONS: [&str; 2] = ["5", "4"];
-/// Creating thousands of volumes changes the catalog constantly, and each save writes all of it.
+/// Creating thousands of volumes changes the catalog constantly, and each save syncs the file.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A smaller file is replaced at each save, which costs about as much as an append.
+const MIN_APPENDED_FILE_BYTES: u64 = 64 << 10;
 
 /// Returns the saved catalog, or `None` if there is no usable one: peers have it too.
 pub fn load_catalog(path: &Path) -> Option<CatalogCopy> {
@@ -50,25 +53,55 @@ pub fn load_catalog(path: &Path) -> Option<CatalogCopy> {
 
 fn decode_catalog(bytes: &[u8]) -> Option<CatalogCopy> {
     let (magic, rest) = bytes.split_at_checked(MAGIC.len())?;
-    let (checksum, body) = rest.split_first_chunk()?;
-    match magic {
-        _ if u32::from_le_bytes(*checksum) != compute_checksum(body) => None,
-        MAGIC => minicbor_serde::from_slice(body).ok(),
-        _ => legacy::decode_catalog(magic, body),
+    if magic == MAGIC {
+        return records::decode_records(rest);
     }
+    let (checksum, body) = rest.split_first_chunk()?;
+    let is_intact = u32::from_le_bytes(*checksum) == compute_checksum(body);
+    is_intact.then(|| legacy::decode_catalog(magic, body))?
 }
 
 /// Replaces the file atomically. After a power loss it may be the previous one, which is harmless.
-fn save_catalog(path: &Path, catalog: &CatalogCopy) -> io::Result<()> {
-    let body = minicbor_serde::to_vec(catalog).map_err(io::Error::other)?;
+/// Returns its length.
+fn save_catalog(path: &Path, catalog: &CatalogCopy) -> io::Result<u64> {
+    let bytes = [MAGIC, &records::encode_record(catalog)?].concat();
     let temporary_path = path.with_added_extension("new");
     let mut file = File::create(&temporary_path)?;
-    file.write_all(&[MAGIC, &compute_checksum(&body).to_le_bytes(), &body].concat())?;
+    file.write_all(&bytes)?;
     file.sync_data()?;
     let link_path = path.with_added_extension(LINK_EXTENSIONS[0]);
     _ = fs::remove_file(&link_path);
     _ = fs::hard_link(&temporary_path, link_path);
-    fs::rename(temporary_path, path)
+    fs::rename(temporary_path, path)?;
+    Ok(bytes.len() as u64)
+}
+
+/// What this process has last saved.
+struct SavedFile {
+    catalog: CatalogCopy,
+    length: u64,
+    /// Without the appended changes.
+    initial_length: u64,
+}
+
+impl SavedFile {
+    /// Appends the changes since `saved`. Replaces the file instead once they have doubled its length.
+    fn save_changes(saved: Option<Self>, path: &Path, catalog: &CatalogCopy) -> io::Result<Self> {
+        if let Some(saved) = saved.filter(|it| it.initial_length >= MIN_APPENDED_FILE_BYTES)
+            && let Ok(mut file) = File::options().append(true).open(path)
+            && file.metadata()?.len() == saved.length
+        {
+            let record = records::encode_change(&saved.catalog, catalog)?;
+            let length = saved.length + record.len() as u64;
+            if length <= 2 * saved.initial_length {
+                file.write_all(&record)?;
+                file.sync_data()?;
+                return Ok(Self { catalog: catalog.clone(), length, ..saved });
+            }
+        }
+        let length = save_catalog(path, catalog)?;
+        Ok(Self { catalog: catalog.clone(), length, initial_length: length })
+    }
 }
 
 /// Saves catalogs on its own thread, so that a slow disk never blocks the event loop.
@@ -123,8 +156,12 @@ impl CatalogWriter {
 
 /// Retries a failed save, such as on a full disk, until it succeeds or a newer catalog arrives.
 fn save_catalogs(path: &Path, receiver: &Receiver<CatalogCopy>) {
+    let mut saved = None;
     while let Ok(mut catalog) = receiver.recv() {
-        while let Err(error) = save_catalog(path, &catalog) {
+        // After a failure the file's end is unknown, so the next attempt replaces it.
+        while let Err(error) =
+            SavedFile::save_changes(saved.take(), path, &catalog).map(|file| saved = Some(file))
+        {
             tracing::warn!(path = %path.display(), %error, "cannot save the catalog cache");
             match receiver.recv_timeout(30 * SAVE_INTERVAL) {
                 Ok(newer_catalog) => catalog = newer_catalog,
@@ -143,7 +180,10 @@ mod tests {
 
     fn build_catalog(name: &str) -> CatalogCopy {
         let location = VolumeLocation::new(VolumeId(7), vec![NodeId(1), NodeId(2)]);
-        CatalogCopy { volumes: Arc::new([(name.into(), location)].into()), ..<_>::default() }
+        CatalogCopy {
+            volumes: qvol_core::VolumeTable::unit(name.into(), location),
+            ..<_>::default()
+        }
     }
 
     #[test]
@@ -158,6 +198,48 @@ mod tests {
         assert!(writer.is_changed);
         writer.finish(&build_catalog("second"));
         assert_eq!(load_catalog(&path), Some(build_catalog("second")));
+    }
+
+    fn change_catalog(catalog: &mut CatalogCopy, rng: &mut fastrand::Rng, change_count: usize) {
+        for _ in 0..change_count {
+            let name = format!("volume{}", rng.u32(..4000));
+            let location = VolumeLocation::new(VolumeId(rng.u64(..)), vec![NodeId(rng.u64(..))]);
+            match rng.u8(..100) {
+                0 => Arc::make_mut(&mut catalog.policy).ban_host(NodeId(1), rng.u32(..)),
+                1..30 => _ = catalog.volumes.remove(&name),
+                _ => _ = catalog.volumes.insert(name, location),
+            }
+        }
+        catalog.store_version.1 += 1;
+    }
+
+    #[test]
+    fn large_catalog_is_saved_as_changes_and_survives_a_torn_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("catalog");
+        let (mut catalog, mut rng) = (CatalogCopy::default(), fastrand::Rng::with_seed(0));
+        change_catalog(&mut catalog, &mut rng, 6000);
+        let mut saved = SavedFile::save_changes(None, &path, &catalog).unwrap();
+        let mut replacement_count = 0;
+        for index in 0..100 {
+            let (previous, previous_length) = (catalog.clone(), saved.length);
+            change_catalog(&mut catalog, &mut rng, 50);
+            saved = SavedFile::save_changes(Some(saved), &path, &catalog).unwrap();
+            let bytes = fs::read(&path).unwrap();
+            assert!(decode_catalog(&bytes).unwrap().volumes.iter().eq(&catalog.volumes));
+            assert_eq!(load_catalog(&path).as_ref(), Some(&catalog));
+            if saved.length == saved.initial_length {
+                replacement_count += 1;
+                continue;
+            }
+            assert!(saved.length - previous_length < 5000, "{}", saved.length - previous_length);
+            let torn = &bytes[..rng.usize(previous_length as usize..bytes.len())];
+            assert_eq!(decode_catalog(torn), Some(previous));
+            if index == 90 {
+                fs::write(&path, torn).unwrap();
+            }
+        }
+        assert!((2..=4).contains(&replacement_count), "{replacement_count}");
     }
 
     /// Returns a file of a released `version`, whose only volume is called `name`.

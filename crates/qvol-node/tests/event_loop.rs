@@ -4,7 +4,7 @@ use std::{
     io::Read,
     os::unix::net::{UnixListener, UnixStream},
     path::Path,
-    sync::{Arc, mpsc},
+    sync::mpsc,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -84,7 +84,7 @@ fn wait_until(mut condition: impl FnMut() -> bool) {
 fn catalog_survives_a_restart() {
     let directory = create_directory();
     let location = VolumeLocation::new(VolumeId(7), vec![NodeId(1)]);
-    let volumes = Arc::new([("disk".into(), location)].into());
+    let volumes = qvol_core::VolumeTable::unit("disk".into(), location);
     let catalog = CatalogCopy { volumes, ..CatalogCopy::default() };
     for (call, expected) in [
         (Call::SetCatalog(catalog.clone()), Reply::Done),

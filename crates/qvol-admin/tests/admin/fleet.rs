@@ -241,7 +241,7 @@ impl Fleet {
             Call::GetCatalog => Some(Reply::Catalog(CatalogCopy {
                 hosts: Arc::new(self.hosts.iter().map(|(id, h)| (*id, h.host.clone())).collect()),
                 policy: Arc::new(self.policy.clone()),
-                volumes: Arc::new(self.volumes.clone()),
+                volumes: self.volumes.clone().into(),
                 duplicates: Arc::new(self.duplicates.clone()),
                 abandoned_volumes: Arc::new(
                     self.abandoned_volumes

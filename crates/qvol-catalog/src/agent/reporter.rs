@@ -1,8 +1,12 @@
 //! Keeps this host's registration and status in the store true, with few writes.
 
-use std::{collections::BTreeSet, rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
-use qvol_core::{CallError, CatalogCopy, HostInfo};
+use qvol_core::{CallError, CatalogCopy, HostInfo, VolumeId, VolumeTable, list_volume_changes};
 
 use super::{
     context::Context, io::Failure, leftovers::delete_leftovers, migration::migrate_drains,
@@ -26,6 +30,30 @@ pub(super) struct Reporter {
     next_check_time: Duration,
     /// `None` at the start and after a write, whose outcome may be unknown.
     stored: Option<StoredRecords>,
+    listed: ListedVolumes,
+}
+
+/// Indexes the node's [`CatalogCopy::volumes`] by id.
+#[derive(Default)]
+struct ListedVolumes {
+    table: VolumeTable,
+    name_counts: BTreeMap<VolumeId, u32>,
+}
+
+impl ListedVolumes {
+    fn set_table(&mut self, table: &VolumeTable) {
+        for change in list_volume_changes(&self.table, table) {
+            if let Some(new) = change.new {
+                *self.name_counts.entry(new.volume).or_default() += 1;
+            }
+            if let Some(old) = change.old
+                && let Some(count @ 2..) = self.name_counts.remove(&old.volume)
+            {
+                self.name_counts.insert(old.volume, count - 1);
+            }
+        }
+        self.table = table.clone();
+    }
 }
 
 struct StoredRecords {
@@ -85,7 +113,8 @@ impl Reporter {
         if let Some(stored_report) = stored_report.as_ref().filter(|_| is_partial) {
             keep_unlisted_replicas(&mut report, stored_report);
         }
-        let report = limit_report(&catalog, report);
+        self.listed.set_table(&catalog.volumes);
+        let report = limit_report(&catalog, &self.listed, report);
         // Only a write shows that a store which refused one, such as a full etcd, works again.
         let has_failed_write = io.health.borrow().consecutive_write_failure_count > 0;
         if has_failed_write
@@ -138,15 +167,20 @@ fn keep_unlisted_replicas(report: &mut HostReport, stored: &HostReport) {
     report.replicas.sort_by_key(|replica| replica.record.volume);
 }
 
-fn limit_report(catalog: &CatalogCopy, mut report: HostReport) -> HostReport {
+fn limit_report(
+    catalog: &CatalogCopy,
+    listed: &ListedVolumes,
+    mut report: HostReport,
+) -> HostReport {
     // Only this report shows a diverged replica while the host is down.
     report.replicas.sort_by_key(|replica| replica.state != ReplicaState::Diverged);
     report.replicas.truncate(MAX_REPORTED_VOLUME_COUNT);
-    if !report.deleted_volumes.is_empty() {
-        let listed = catalog.volumes.values().chain(catalog.duplicates.values().flatten());
-        let listed = listed.map(|it| it.volume).chain(catalog.abandoned_volumes.keys().copied());
-        let deleted = listed.filter(|volume| report.deleted_volumes.contains(volume));
-        report.deleted_volumes = deleted.take(MAX_REPORTED_VOLUME_COUNT).collect();
-    }
+    let duplicates = BTreeSet::from_iter(catalog.duplicates.values().flatten().map(|it| it.volume));
+    let deleted = report.deleted_volumes.iter().copied().filter(|volume| {
+        listed.name_counts.contains_key(volume)
+            || duplicates.contains(volume)
+            || catalog.abandoned_volumes.contains_key(volume)
+    });
+    report.deleted_volumes = deleted.take(MAX_REPORTED_VOLUME_COUNT).collect();
     report
 }

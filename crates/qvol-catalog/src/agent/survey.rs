@@ -11,7 +11,7 @@ use std::{
 use futures::{StreamExt, lock::Mutex, stream};
 use qvol_core::{
     COORDINATED_SAMPLE_COUNT, CatalogCopy, ClusterPolicy, DiskLoad, HostInfo, HostStatus, Image,
-    ImageId, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeLocation, choose_host,
+    ImageId, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeTable, choose_host,
 };
 
 use super::{
@@ -129,7 +129,7 @@ impl Survey {
 
     /// Keeps the names in `cached` unless every host has answered, because a missing one may hold any of
     /// their volumes after moves that `cached` lacks. Such a record has a size of 0 until a replica reports.
-    pub fn keep_unanswered_names(&mut self, cached: &BTreeMap<String, VolumeLocation>) {
+    pub fn keep_unanswered_names(&mut self, cached: &VolumeTable) {
         let has_missing_host = self.count_missing_hosts() > Some(0);
         let has_answered = |node| self.hosts.get(node).is_some_and(|host| host.has_answered);
         for (name, location) in cached {

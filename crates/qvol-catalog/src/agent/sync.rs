@@ -125,7 +125,7 @@ fn apply_entry<'a>(catalog: &mut CatalogCopy, entry: &'a Entry) -> Option<&'a st
             let volume = AbandonedVolume { name: name.into(), location: record.get_location() };
             Arc::make_mut(&mut catalog.abandoned_volumes).insert(record.volume, volume);
         } else {
-            Arc::make_mut(&mut catalog.volumes).insert(name.into(), record.get_location());
+            catalog.volumes.insert(name.into(), record.get_location());
         }
         if !record.duplicates.is_empty() {
             Arc::make_mut(&mut catalog.duplicates).insert(name.into(), record.duplicates);
@@ -136,7 +136,7 @@ fn apply_entry<'a>(catalog: &mut CatalogCopy, entry: &'a Entry) -> Option<&'a st
 
 fn remove_name(catalog: &mut CatalogCopy, name: &str) {
     Arc::make_mut(&mut catalog.duplicates).remove(name);
-    if Arc::make_mut(&mut catalog.volumes).remove(name).is_none() {
+    if catalog.volumes.remove(name).is_none() {
         Arc::make_mut(&mut catalog.abandoned_volumes).retain(|_, other| other.name != name);
     }
 }
@@ -365,7 +365,12 @@ impl Syncer {
         };
         catalog.store_version = (self.state.borrow().history, head.revision);
         let applied_catalog = CatalogCopy { hosts: Arc::default(), ..catalog.clone() };
-        if !catalog.hosts.is_empty() || !Arc::ptr_eq(&catalog.volumes, &cached.volumes) {
+        // An equal table is sent too unless it is shared, because only a shared one is cheap to compare.
+        let is_cached = catalog.volumes.ptr_eq(&cached.volumes)
+            && catalog.store_version == cached.store_version
+            && (&catalog.duplicates, &catalog.abandoned_volumes)
+                == (&cached.duplicates, &cached.abandoned_volumes);
+        if !catalog.hosts.is_empty() || !is_cached {
             io.call(Call::SetCatalog(catalog), CALL_TIMEOUT).await?;
         }
         let mut state = self.state.borrow_mut();
@@ -428,9 +433,7 @@ impl Syncer {
         }
         for &(volume, name) in missing.values() {
             match cached.volumes.get(name) {
-                Some(it) => {
-                    _ = Arc::make_mut(&mut catalog.volumes).insert(name.clone(), it.clone())
-                }
+                Some(it) => _ = catalog.volumes.insert(name.clone(), it.clone()),
                 None => {
                     let abandoned = cached.abandoned_volumes[volume].clone();
                     Arc::make_mut(&mut catalog.abandoned_volumes).insert(*volume, abandoned);

@@ -151,7 +151,11 @@ impl Cluster {
         let locations: BTreeMap<_, _> = locations.collect();
         let reports = self.list_records::<HostReport>(STATUS_PREFIX);
         for index in self.list_running_hosts() {
-            assert_eq!(*self.get_catalog(index).volumes, locations, "host {index}");
+            assert_eq!(
+                BTreeMap::from_iter(self.get_catalog(index).volumes),
+                locations,
+                "host {index}"
+            );
             let held = HostReport::from(&self.get_host_status(index)).replicas;
             let stored = &reports[&get_host_name(index)].replicas;
             assert_eq!(held.len(), stored.len(), "host {index}");

@@ -26,7 +26,7 @@ impl CatalogPage {
         abandoned.sort_unstable_by_key(|(_, it)| &it.name);
         let rest = (first, Bound::Unbounded);
         let limits = [
-            source.volumes.range::<str, _>(rest).nth(MAX_PAGE_NAME_COUNT).map(|it| it.0),
+            source.volumes.range::<_, str>(rest).nth(MAX_PAGE_NAME_COUNT).map(|it| it.0),
             source.duplicates.range::<str, _>(rest).nth(MAX_PAGE_NAME_COUNT).map(|it| it.0),
             abandoned.get(MAX_PAGE_NAME_COUNT).map(|(_, it)| &it.name),
         ];
@@ -34,7 +34,7 @@ impl CatalogPage {
         abandoned.retain(|(_, it)| next_name.as_ref().is_none_or(|next| it.name < *next));
         let range = (first, next_name.as_deref().map_or(Bound::Unbounded, Bound::Excluded));
         let catalog = CatalogCopy {
-            volumes: Arc::new(source.volumes.range::<str, _>(range).map(clone_entry).collect()),
+            volumes: source.volumes.range::<_, str>(range).map(clone_entry).collect(),
             duplicates: Arc::new(
                 source.duplicates.range::<str, _>(range).map(clone_entry).collect(),
             ),
@@ -73,7 +73,7 @@ impl CatalogDownload {
         let CatalogCopy { volumes, duplicates, abandoned_volumes, store_version, .. } =
             page.catalog;
         let catalog = &mut self.catalog;
-        Arc::make_mut(&mut catalog.volumes).extend(Arc::unwrap_or_clone(volumes));
+        catalog.volumes.extend(volumes);
         Arc::make_mut(&mut catalog.duplicates).extend(Arc::unwrap_or_clone(duplicates));
         Arc::make_mut(&mut catalog.abandoned_volumes)
             .extend(Arc::unwrap_or_clone(abandoned_volumes));

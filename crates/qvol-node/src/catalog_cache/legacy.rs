@@ -81,7 +81,7 @@ pub(super) fn decode_catalog(magic: &[u8], mut body: &[u8]) -> Option<CatalogCop
     body.is_empty().then(|| CatalogCopy {
         hosts: Arc::new(hosts),
         policy: Arc::new(policy),
-        volumes: Arc::new(volumes),
+        volumes: volumes.into(),
         duplicates: Arc::new(duplicates),
         abandoned_volumes: Arc::new(abandoned_volumes),
         ..CatalogCopy::default()

@@ -1,6 +1,6 @@
 //! Creates the fleet's volumes, and attaches a guest to each.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use qvol_catalog::{Operation, OperationReply, VolumeSpec};
 use qvol_core::{
@@ -82,8 +82,10 @@ impl Fleet {
         self.run_host_calls(list_replicas().map(|(volume, host)| {
             (host, HostCall::ActivateVolume(Box::new(configs[volume].clone())))
         }));
-        let volumes = configs.iter().map(|config| (config.name.clone(), config.into()));
-        let volumes = BTreeMap::from_iter(volumes).into();
+        let volumes = configs
+            .iter()
+            .map(|config| (config.name.clone(), qvol_core::VolumeLocation::from(config)));
+        let volumes = volumes.collect();
         let call = Call::SetCatalog(CatalogCopy { volumes, ..CatalogCopy::default() });
         self.run_calls((0..self.hosts.len()).map(|host| (host, call.clone())).collect());
         self.attach_guests(configs.iter().map(VolumeLocation::from));

@@ -165,7 +165,7 @@ impl World {
         let configs = configs.filter(|config| !config.is_deleted);
         let locations =
             configs.map(|config| (config.name.clone(), VolumeLocation::from(&**config)));
-        self.catalog.volumes = Arc::new(locations.collect());
+        self.catalog.volumes = locations.collect();
         for host in self.list_hosts() {
             self.start_call(host, Call::SetCatalog(self.catalog.clone()));
         }

@@ -3,10 +3,10 @@
 //! A volume that has lost all its replicas looks the same, and must stay listed as unavailable. So only
 //! a listing that is new to this node is checked, and only once some disk may have forgotten a deletion.
 
-use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use qvol_core::{VolumeId, VolumeLocation};
+use qvol_core::{VolumeChange, VolumeId, VolumeTable, list_volume_changes};
 
 use crate::{
     Guard, StoreError, Transaction,
@@ -19,14 +19,18 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node that is not the reconciler keeps a new listing this long, in case it becomes that.
 const RETENTION: Duration = Duration::from_secs(3600);
+/// Each expiry visits every new listing.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(600);
 const MAX_CONCURRENT_REMOVAL_COUNT: usize = 64;
 
 #[derive(Default)]
 struct NewListings {
     /// This node's catalog at the last check. `None` until the cached one is read.
-    previous: Option<Arc<BTreeMap<String, VolumeLocation>>>,
+    previous: Option<VolumeTable>,
     /// By name: the volume, and when to look for its replicas.
     unconfirmed: BTreeMap<String, (VolumeId, Duration)>,
+    was_store_unavailable: bool,
+    next_expiry_time: Duration,
 }
 
 pub async fn remove_stale_listings(context: &Rc<Context>) {
@@ -50,15 +54,21 @@ impl NewListings {
                 self.unconfirmed.insert(name, (listed.volume, now + REPORT_TIMEOUT));
             }
         }
-        // The last reports are from before the outage, in which a volume may be deleted and forgotten.
         if context.io.health.borrow().is_unavailable() {
+            self.was_store_unavailable = true;
+            return Ok(());
+        }
+        // The last reports are from before the outage, in which a volume may be deleted and forgotten.
+        if std::mem::take(&mut self.was_store_unavailable) {
             self.unconfirmed
                 .values_mut()
                 .for_each(|(_, due_time)| *due_time = now + REPORT_TIMEOUT);
-            return Ok(());
         }
         if !context.syncer.state.borrow().is_leader() {
-            self.unconfirmed.retain(|_, (_, due_time)| now < *due_time + RETENTION);
+            if now >= self.next_expiry_time {
+                self.next_expiry_time = now + EXPIRY_INTERVAL;
+                self.unconfirmed.retain(|_, (_, due_time)| now < *due_time + RETENTION);
+            }
             return Ok(());
         }
         if !context.syncer.state.borrow().is_repaired || !self.retain_unreported(context, now) {
@@ -99,15 +109,15 @@ impl NewListings {
         Ok(removals.buffer_unordered(MAX_CONCURRENT_REMOVAL_COUNT).try_collect::<()>().await?)
     }
 
-    fn record_changes(&mut self, listed: &Arc<BTreeMap<String, VolumeLocation>>, now: Duration) {
-        let previous = self.previous.replace(listed.clone());
-        let Some(previous) = previous.filter(|previous| !Arc::ptr_eq(previous, listed)) else {
-            return;
-        };
-        self.unconfirmed.retain(|name, _| listed.contains_key(name));
-        for (name, VolumeLocation { volume, .. }) in listed.iter() {
-            if previous.get(name).is_none_or(|old| old.volume != *volume) {
-                self.unconfirmed.insert(name.clone(), (*volume, now + REPORT_TIMEOUT));
+    fn record_changes(&mut self, listed: &VolumeTable, now: Duration) {
+        let Some(previous) = self.previous.replace(listed.clone()) else { return };
+        for VolumeChange { name, old, new } in list_volume_changes(&previous, listed) {
+            match new {
+                None => _ = self.unconfirmed.remove(name),
+                Some(new) if old.is_some_and(|old| old.volume == new.volume) => {}
+                Some(new) => {
+                    _ = self.unconfirmed.insert(name.clone(), (new.volume, now + REPORT_TIMEOUT))
+                }
             }
         }
     }

@@ -63,6 +63,7 @@ the [manual](../README.md#documentation) describes the present.
 ## Catalog and names
 
 - [The catalog](catalog.md)
+- [What a catalog change costs each host](catalog-changes.md)
 - [One policy record for drains, removals and revocations](cluster-policy.md)
 - [The cluster view: ask the hosts, not the store](cluster-view.md)
 - [Finding a volume whose hints are all wrong](finding-volumes.md)

@@ -59,6 +59,7 @@ the [manual](../README.md#documentation) describes the present.
 - [The protocol of snapshots](snapshot-protocol.md)
 - [Snapshot layers in one tree](snapshot-layers.md)
 - [Backups through QEMU's tools](snapshot-backups.md)
+- [Clones on images](clones.md)
 
 ## Catalog and names
 

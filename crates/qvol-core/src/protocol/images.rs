@@ -183,6 +183,8 @@ pub struct ImageRead {
     pub content: Option<ImageContent>,
     pub blocks: Range<u64>,
     pub max_bytes: u32,
+    /// If the first block of a whole copy is corrupt, the chunk says so.
+    pub accepts_corrupt_block: bool,
 }
 
 /// Every block that is not zero, from the start of an [`ImageRead`] up to `next_block`.

@@ -208,6 +208,9 @@ impl<S: Storage> ReplicaSet<S> {
         let limits = self.disk.get_resync_limits(context);
         self.disk.set_min_background_rate(context, limits.min_rate.as_u64());
         self.throttle.adjust_rate(context.now, &mut context.latency_samples, limits);
+        if self.image_worker.take_turn(context.now) {
+            self.image_worker.advance(context, &mut self.disk, &mut self.throttle);
+        }
         self.needs_admission |= self.next_admission_at.take_if(|at| *at <= context.now).is_some();
         if std::mem::take(&mut self.needs_admission) {
             self.admit_resyncs(context);

@@ -55,7 +55,8 @@ def image_lifecycle_without_store():
     require_condition(lambda: len(list_copies(cluster)) == 5, 20, "five copies")
     [image] = cluster.read_json("image list")
     check_promise(
-        image["data_bytes"] == 8 * MIB and all(it["is_whole"] for it in image["copies"]),
+        image["data_bytes"] == 8 * MIB
+        and all(it["is_whole"] for it in image["copies"]),
         f"{image=}",
     )
     image_bytes = cluster.read_json("df")["cluster"]["image_bytes"]
@@ -109,7 +110,7 @@ def publication_is_cancelled_resumed_and_overtaken_by_a_deletion():
 
 @register_case()
 def full_disk_refuses_an_image():
-    cluster = DevCluster(4, {"wal_size": "4MiB"}, disk={"size": "512M"})
+    cluster = DevCluster(4, {"wal_size": "4MiB"}, disk={"size": 300 * MIB})
     volume = create_snapshot(cluster, 16)
     [other] = set(cluster.nodes) - set(cluster.list_replica_hosts())
     cluster.disks[other].fill_free_space()
@@ -153,9 +154,11 @@ def corrupt_image_blocks_are_repaired_and_not_spread():
         files = cluster.list_block_files(host)
         return sum(bool(find_content(files, build_block("data", n))) for n in range(3))
 
-    repaired_counts = [
-        cluster.get_metrics(it).get("qvol_blocks_repaired_total", 0) for it in holders
-    ]
-    check_promise(sum(repaired_counts) > 0, f"{repaired_counts=}")
+    def count_repaired_blocks():
+        return sum(
+            cluster.get_metrics(it)["qvol_repaired_blocks_total"] for it in holders
+        )
+
+    check_promise(wait_until(count_repaired_blocks, 10), "a holder repairs its copy")
     for host in set(cluster.nodes) - set(holders):
         require_condition(lambda it=host: count_intact_blocks(it) == 3, 30, host)

@@ -25,7 +25,7 @@ impl ImageContent {
     }
 }
 
-fn build_run(blocks: Range<u64>, content: BlockContent) -> BlockRun {
+pub(super) fn build_run(blocks: Range<u64>, content: BlockContent) -> BlockRun {
     let block_count = blocks.end - blocks.start;
     BlockRun { first_block: blocks.start, block_count, version: IMAGE_VERSION, content }
 }

@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use super::{
     Stage, StoredImage,
-    chunks::{are_valid_runs, convert_segments, fill_gaps},
+    chunks::{are_valid_runs, build_run, convert_segments, fill_gaps},
 };
 use crate::shard::{
     context::Context,
@@ -12,8 +12,8 @@ use crate::shard::{
     repair::throttle::{Direction, Throttle},
 };
 use crate::{
-    BLOCK_BYTES, BlockRun, CallError, CallResult, Endpoint, HostCall, ImageCall, ImageChunk,
-    ImageId, ImageMessage, ImageRead, ImageSource, IoReply, MAX_ENTRY_BLOCKS,
+    BLOCK_BYTES, BlockContent, BlockRun, CallError, CallResult, Endpoint, HostCall, ImageCall,
+    ImageChunk, ImageId, ImageMessage, ImageRead, ImageSource, IoReply, MAX_ENTRY_BLOCKS,
     MAX_IMAGE_SOURCE_COUNT, Message, NodeId, Reply, Storage, StorageError, VolumeCall,
     VolumeLocation, timing::from_millis,
 };
@@ -22,12 +22,15 @@ pub(super) const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = from_millis(100);
 /// A publication repeats its order more often than this.
 pub(super) const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
-/// After a failure, the first source gets its next try this much later.
+/// After a failure, the first source of a publication's order gets its next try this much later.
 const FALLBACK_TIME: Duration = Duration::from_secs(10);
 /// While no source helps, so many hosts are asked for their copies in each interval.
 const SEARCH_HOST_COUNT: usize = 16;
 const SEARCH_INTERVAL: Duration = from_millis(250);
-const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(8);
+/// A search counts as a use of the copies. At this pace it keeps those of 900 hosts from being freed.
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+/// As a learner does, a clone's disk waits this long for an intact block, and then copies it as corrupt.
+const REPAIR_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 struct ChunkRequest {
@@ -36,6 +39,7 @@ struct ChunkRequest {
     /// At the time of the request.
     stage: Stage,
     is_repair: bool,
+    accepts_corrupt_block: bool,
     blocks: Range<u64>,
     reserved_bytes: u32,
     sent_at: Duration,
@@ -53,6 +57,7 @@ pub(super) struct Fetch {
     source_index: usize,
     /// Since the last stored chunk.
     failure_count: usize,
+    first_failed_at: Duration,
     failed_at: Duration,
     ready_at: Duration,
     pub ordered_at: Option<Duration>,
@@ -110,7 +115,7 @@ impl Fetch {
     pub fn set_sources(&mut self, context: &Context, mut sources: Vec<ImageSource>) {
         sources.truncate(MAX_IMAGE_SOURCE_COUNT);
         if sources.first() != self.preferred_sources.first()
-            || context.get_elapsed(self.failed_at) > FALLBACK_TIME
+            || (self.is_ordered(context) && context.get_elapsed(self.failed_at) > FALLBACK_TIME)
         {
             self.source_index = 0;
         }
@@ -187,10 +192,23 @@ impl Fetch {
         };
         let max_bytes = throttle.reserve_chunk(Direction::Inbound, context.now, max_bytes, 1);
         let (token, record) = (context.allocate_token(), &stored.record);
+        let has_waited = match record.stage {
+            Stage::Copying { content: None, .. } => true,
+            Stage::Copying { .. } => context.get_elapsed(self.first_failed_at) > REPAIR_WAIT,
+            _ => false,
+        };
+        let accepts_corrupt_block =
+            has_waited && stored.replica_count > 0 && self.failure_count >= sources.len();
         match source {
             ImageSource::Shard(holder) => {
                 let (image, content) = (record.origin.get_id(), record.content);
-                let read = ImageRead { image, content, blocks: blocks.clone(), max_bytes };
+                let read = ImageRead {
+                    image,
+                    content,
+                    blocks: blocks.clone(),
+                    max_bytes,
+                    accepts_corrupt_block,
+                };
                 context.send(holder, Message::Image(ImageMessage::Read { token, read }));
             }
             ImageSource::Snapshot => {
@@ -208,6 +226,7 @@ impl Fetch {
             tree: stored.tree,
             stage: record.stage,
             is_repair,
+            accepts_corrupt_block,
             blocks,
             reserved_bytes: max_bytes,
             sent_at: context.now,
@@ -220,6 +239,9 @@ impl Fetch {
     fn fail_request(&mut self, context: &mut Context) {
         let Some(request) = self.request.take() else { return };
         let source_count = self.list_sources(context).len().max(1);
+        if self.failure_count == 0 {
+            self.first_failed_at = context.now;
+        }
         self.source_index += 1;
         self.failure_count += 1;
         self.failed_at = context.now;
@@ -298,7 +320,10 @@ impl Fetch {
         };
         let Range { start, end } = request.blocks;
         let chunk = chunk.filter(|ImageChunk { runs, next_block, .. }| {
-            *next_block <= end && are_valid_runs(runs, &(start..*next_block))
+            let is_corrupt_chunk = request.accepts_corrupt_block
+                && *next_block > start
+                && *runs == [build_run(start..*next_block, BlockContent::Corrupt)];
+            *next_block <= end && (is_corrupt_chunk || are_valid_runs(runs, &(start..*next_block)))
         });
         let runs = chunk.iter().flat_map(|chunk| &chunk.runs);
         let bytes = runs.map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
@@ -326,10 +351,11 @@ impl Fetch {
             |it: &&mut StoredImage| it.tree == request.tree && it.record.stage == request.stage;
         let Some(stored) = images.by_id.get_mut(&id).filter(is_unchanged) else { return };
         let is_last = next_block == stored.get_block_count();
-        let mut stage = request.stage;
+        let (mut stage, is_corrupt) = (request.stage, runs.iter().any(BlockRun::is_corrupt));
         match &mut stage {
             Stage::Copying { next_block: cursor, content } => {
-                content.add_runs(&runs);
+                content.take_if(|_| is_corrupt);
+                content.iter_mut().for_each(|content| content.add_runs(&runs));
                 *cursor = next_block;
             }
             Stage::Recopying { .. } if is_last => stage = Stage::Suspect,
@@ -356,6 +382,10 @@ impl Fetch {
             return;
         }
         self.failure_count = 0;
+        if is_corrupt {
+            tracing::error!(image = %id, block = request.blocks.start, "no holder has a block of an image intact");
+            stored.add_corrupt_blocks(request.blocks.start..next_block);
+        }
         if request.is_repair {
             context.counters.blocks_repaired += next_block - request.blocks.start;
             if next_block > request.blocks.start {
@@ -366,7 +396,11 @@ impl Fetch {
         stored.record.content = stored.record.content.or(source_content);
         match stage {
             Stage::Copying { content, .. } if is_last => {
-                if stored.record.content.is_none_or(|expected| expected == content) {
+                let expected = stored.record.content;
+                if let Some(content) = content
+                    .or(expected)
+                    .filter(|it| expected.is_none_or(|expected| expected == *it))
+                {
                     return images.mark_whole(storage, id, content);
                 }
                 tracing::error!(image = %id, "a copy of an image lacks its content hash; starting over");

@@ -32,7 +32,8 @@ enum Stage {
     /// The tree has the blocks below `next_block`, which `content` summarizes.
     Copying {
         next_block: u64,
-        content: ImageContent,
+        /// `None` once a block was copied as corrupt. The scrub then checks the hash after its repair.
+        content: Option<ImageContent>,
     },
     Whole,
     /// The tree was damaged, so a hole in it may be lost data. A scrub decides by the hash.
@@ -46,7 +47,7 @@ enum Stage {
 
 impl Stage {
     const EMPTY: Self =
-        Self::Copying { next_block: 0, content: ImageContent { hash: 0, data_bytes: 0 } };
+        Self::Copying { next_block: 0, content: Some(ImageContent { hash: 0, data_bytes: 0 }) };
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -229,7 +230,7 @@ impl Images {
         }
     }
 
-    /// Its blocks must have the hash of `content`.
+    /// Its blocks must have the hash of `content`, unless some are stored as corrupt.
     fn mark_whole(&mut self, storage: &mut impl Storage, id: ImageId, content: ImageContent) {
         let Some(stored) = self.by_id.get_mut(&id) else { return };
         (stored.record.stage, stored.record.content) = (Stage::Whole, Some(content));

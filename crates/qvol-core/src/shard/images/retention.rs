@@ -126,3 +126,44 @@ impl Retention {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ImageOrigin, MemoryStorage, Settings, shard::tombstones::Tombstones};
+
+    /// Returns for how many hours a disk keeps an image whose snapshot exists. It restarts each hour.
+    fn count_kept_hours(is_whole: bool) -> u64 {
+        let create_context = |hour: u64| {
+            Context::new(
+                Default::default(),
+                Default::default(),
+                Settings::default(),
+                hour,
+                hour * 3600,
+            )
+        };
+        let (mut storage, mut images) = (MemoryStorage::default(), Images::default());
+        let (volume, snapshot, volume_name, snapshot_name) = Default::default();
+        let origin = ImageOrigin { volume, snapshot, volume_name, snapshot_name, size_bytes: 512 };
+        images.create_image(&mut create_context(0), &mut storage, origin.clone(), None).unwrap();
+        if is_whole {
+            images.mark_whole(&mut storage, origin.get_id(), Default::default());
+        }
+        let replicas = Replicas::new(Tombstones::new(BTreeMap::new(), 0));
+        let is_freed = |hour: &u64| {
+            let records = crate::shard::records::Records::load(&storage).unwrap().images;
+            let (mut context, mut images) =
+                (create_context(*hour), Images::open(&mut storage, records));
+            context.now = MIN_UNUSED_TIME;
+            Retention::default().tick(&mut context, &mut images, &mut storage, &replicas);
+            storage.list_replicas().is_empty()
+        };
+        (1..100).find(is_freed).expect("the image is never freed") - 1
+    }
+
+    #[test]
+    fn an_unused_image_is_kept_for_a_day_and_a_partial_one_for_an_hour() {
+        assert_eq!([true, false].map(count_kept_hours), [24, 1]);
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use super::chunks::build_run;
 use crate::shard::{
     context::Context,
     disk::{Disk, QueryOwner},
@@ -11,8 +12,8 @@ use crate::shard::{
     },
 };
 use crate::{
-    BlockRun, Endpoint, ImageChunk, ImageMessage, ImageRead, Message, QueryResult, ReplicaId,
-    Storage, StorageError, Weight, is_valid_range,
+    BlockContent, BlockRun, Endpoint, ImageChunk, ImageMessage, ImageRead, Message, QueryResult,
+    ReplicaId, Storage, StorageError, Weight, is_valid_range,
 };
 
 /// Bounds a disk's fan-out. A refused disk asks another holder.
@@ -68,7 +69,7 @@ impl Source {
     ) -> Option<Duration> {
         let (concurrency, mut deadline) = (disk.get_resync_limits(context).concurrency, None);
         for mut request in std::mem::take(&mut self.waiting) {
-            let ImageRead { image, content, blocks, max_bytes } = &mut request.read;
+            let ImageRead { image, content, blocks, max_bytes, .. } = &mut request.read;
             let stored = disk.images.by_id.get(image).filter(|stored| {
                 content.zip(stored.record.content).is_none_or(|(asked, own)| asked == own)
                     && (stored.is_partial() || blocks.start < stored.count_trusted_blocks())
@@ -104,7 +105,7 @@ impl Source {
         result: Result<QueryResult, StorageError>,
     ) {
         let Some((request, tree)) = self.running.remove(&key) else { return };
-        let ImageRead { image, blocks, max_bytes, .. } = &request.read;
+        let ImageRead { image, blocks, max_bytes, accepts_corrupt_block, .. } = &request.read;
         let stored = (disk.images.by_id.get_mut(image))
             .filter(|stored| stored.tree == tree && blocks.end <= stored.count_trusted_blocks());
         let (Some(stored), Ok(QueryResult::Changes { mut runs, mut next_block })) =
@@ -118,7 +119,12 @@ impl Source {
             stored.add_corrupt_blocks(corrupt.get_blocks());
             next_block = next_block.min(corrupt.first_block);
         }
-        runs.retain(|run| run.first_block < next_block && run.get_data().is_some());
+        if next_block == blocks.start && *accepts_corrupt_block && !stored.is_partial() {
+            next_block = runs.first().map_or(next_block, |run| run.get_blocks().end);
+            runs = vec![build_run(blocks.start..next_block, BlockContent::Corrupt)];
+        } else {
+            runs.retain(|run| run.first_block < next_block && run.get_data().is_some());
+        }
         let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
         throttle.settle_chunk(Direction::Outbound, context.now, *max_bytes, bytes);
         context.counters.resync_bytes_sent += bytes;

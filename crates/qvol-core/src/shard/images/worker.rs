@@ -25,6 +25,7 @@ pub(in crate::shard) struct ImageWorker {
     retention: Retention,
     /// When there is next something to start.
     deadline: Option<Duration>,
+    has_next_turn: bool,
 }
 
 impl ImageWorker {
@@ -63,6 +64,13 @@ impl ImageWorker {
         self.fetches.iter_mut().for_each(|(id, fetch)| fetch.tick(context, *id));
         disk.images.update_statuses(context, &disk.storage);
         self.wake();
+    }
+
+    /// Whether the images go before the resyncs in this poll. Both wait for the same throttle, so they alternate.
+    pub fn take_turn(&mut self, now: Duration) -> bool {
+        let is_waiting = self.deadline.is_some_and(|at| at != Duration::ZERO && at <= now);
+        self.has_next_turn ^= is_waiting;
+        is_waiting && self.has_next_turn
     }
 
     /// Runs in each poll.

@@ -353,3 +353,20 @@ fn an_unused_image_is_freed_after_its_snapshot_is_deleted() {
     fixture.cluster.run_for(20 * SECOND);
     assert_eq!(fixture.list_copies(), NO_HOSTS);
 }
+
+#[test]
+fn a_publication_shares_the_throttle_with_a_resync() {
+    let mut fixture = Fixture::new(StorageKind::Model, 5, 0);
+    let client = fixture.cluster.attach_writer(A);
+    fill_volume(&mut fixture.cluster, client, 6 << 20);
+    fixture.cluster.stop_workload(client);
+    detach_client(&mut fixture.cluster, client);
+    fixture.cluster.run_for(2 * SECOND);
+    fixture.cluster.start_move(C, D);
+    fixture.cluster.run_for(SECOND);
+    (fixture.request.hosts, fixture.request.host_count) = (vec![fixture.cluster.get_node_id(D)], 1);
+    let time = fixture.publish(E);
+    assert!(time < 5 * SECOND, "{time:?}");
+    assert_eq!(fixture.cluster.list_voters(), [A, B, C]);
+    fixture.cluster.wait_for_voters(&[A, B, D]);
+}

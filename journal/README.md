@@ -16,6 +16,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Controllers in `qvol attach`, and early failover](controllers-in-attach.md)
 - [The cost of an idle node](idle-leases.md)
 - [Closing the known limits](known-limits.md)
+- [Images: how a snapshot reaches the disks of its clones](images.md)
 
 ## The writer role and NBD
 

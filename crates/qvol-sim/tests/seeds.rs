@@ -65,7 +65,7 @@ fn seeds_pass_with_clones() {
 /// The model repeated a write of the parent after a revert.
 #[test]
 fn seeds_that_once_failed_with_clones_pass() {
-    check_plans(&[743, 1877], Plan::with_clones);
+    check_plans(&[383, 743, 1877], Plan::with_clones);
 }
 
 /// A start from an older checkpoint brought back the versions of a forgotten range.

@@ -114,7 +114,11 @@ def full_disk_refuses_an_image():
     volume = create_snapshot(cluster, 16)
     [other] = set(cluster.nodes) - set(cluster.list_replica_hosts())
     cluster.disks[other].fill_free_space()
-    require_condition(lambda: cluster.get_host(other)["state"] == "full", 20, "full")
+    require_condition(
+        lambda: cluster.get_host(other)["free_bytes"] < 64 * MIB,
+        20,
+        "the lack of space",
+    )
     result = cluster.try_cli("image publish disk/base --hosts 4")
     check_promise(
         result.returncode == REFUSED and "too little disk space" in result.text,

@@ -386,3 +386,42 @@ fn each_generation_has_one_flat_image_and_needs_no_predecessor() {
         }
     });
 }
+
+#[test]
+fn a_learner_copies_an_image_block_as_corrupt_and_repairs_it_once_a_holder_returns() {
+    run_clone_scenario(|cluster, Fixture { image, values, .. }| {
+        let mut request = qvol_core::PublishRequest {
+            origin: image.origin.clone(),
+            volume_nodes: Vec::new(),
+            hosts: vec![cluster.get_node_id(E)],
+            host_count: 1,
+            accepts_fewer_hosts: false,
+        };
+        cluster.publish_image(A, &request).unwrap();
+        cluster.crash(E);
+        corrupt_images(cluster, &[A, B, C], Y);
+        let call = cluster.build_move(C, D);
+        cluster.call_volume(A, CLONE, call).unwrap();
+        cluster.run_for(5 * TIMEOUT);
+        assert!(!cluster.has_image(D, &image));
+        cluster.run_until(3 * TIMEOUT, |world| list_clone_voters(world) == [A, B, D]);
+        let reader = cluster.add_pinned_client(D, CLONE);
+        assert_eq!([X, Z].map(|block| cluster.read(reader, block)), [values[0], values[2]]);
+        let read = cluster.start_read(reader, Y);
+        assert_eq!(cluster.wait_for_outcome(read), Outcome::Failed(IoError::Corrupt));
+
+        cluster.start_node(E);
+        cluster.run_for(2 * TIMEOUT);
+        assert_eq!(cluster.read(reader, Y), values[1]);
+        let tree = cluster.find_image_tree(D, image.get_id()).unwrap();
+        assert!(!cluster.inspect_blocks(tree, 16).iter().any(|run| run.is_corrupt()));
+
+        // Only the disks of the clone keep the image of a deleted snapshot.
+        cluster.run_for(20 * TIMEOUT);
+        assert_eq!(Vec::from_iter((A..=E).filter(|it| cluster.has_image(*it, &image))), [A, B, D]);
+        request.hosts = vec![cluster.get_node_id(C)];
+        assert_eq!(cluster.publish_image(A, &request), Ok(image.clone()));
+        let call = HostCall::Image(qvol_core::ImageCall::Delete(image.get_id()));
+        assert!(matches!(cluster.call_host(D, call), Err(CallError::Refused(_))));
+    });
+}

@@ -1,0 +1,50 @@
+# Images: how a snapshot reaches the disks of its clones
+
+## The problem
+
+A clone that reads from its parent's hosts needs two majorities, and 500 guests that boot from it read from three hosts.
+So each disk that holds clones has its own flat copy of the snapshot, an image. The price is one copy before the first clone, where
+Ceph's first clone is immediate. It buys local reads at any generation, a parent that can be deleted, and a clone that a majority alone keeps available.
+
+## Decisions
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where the blocks are | An ordinary tree, with version 1 for each block. The engine gained one kind of record | A file format would need its own checksums, space accounting and crash tests |
+| Who reads the snapshot | One shard, through the controller, 256 KiB at a time | Scanning a replica saves a hop, but would repeat the quorum's merge, the repair of corrupt blocks and a clone's own image |
+| Who directs | The caller's gateway, in memory. The disks' copies are the state | A record in the store would stop a build farm during an outage. One in the parent's config would end with the parent |
+| The id | A hash of the volume's and the snapshot's ids, so concurrent publications meet | The content hash is known only at the end. The snapshot's id alone survives `volume recover`, which may change the content |
+| The content hash | XXH3, chained over the number and checksum of each block that is not zero. The record keeps it with the cursor | A cryptographic hash would read each byte again. No image is ever chosen by its hash |
+| The shape | A chain for three copies, then a binary tree | One chain takes the time of one copy, but its slowest host delays all after it, and it is 600 hops long |
+| A damaged tree | It is scrubbed against the hash, and fetched again in place if that differs | Deleting it could delete the last copy, which `volume recover` needs |
+
+A copy is verified as it arrives: each block against its checksum, and their chain against the source's hash. It is not read back, which the scrub does later.
+
+## Measurements
+
+In the simulator, with a throttle at which one copy takes 2.0 s, three copies took under 2.4 s, and 128 hosts took 4.6 s.
+No host sent more than two copies. Those are the scenarios in `snapshots/images.rs`.
+
+`qvol image publish --hosts N` on `qvol dev up`, with random data in a 20 GiB volume on tmpfs. All nodes shared four cores of a machine with a load of about 60. Three runs each:
+
+| Data and throttle | 1 host | 3 hosts | All hosts |
+|---|---|---|---|
+| 128 MiB at a fixed 32 MiB/s, 8 hosts | 4.8, 4.3, 4.5 s | 4.7, 4.8, 4.7 s | 8.7, 9.6, 8.7 s |
+| 256 MiB with the default throttle, 5 hosts | 2.3, 1.2, 1.0 s | 2.7, 1.8, 1.7 s | 3.9, 2.9, 2.2 s |
+
+The default throttle starts at 16 MiB/s and grows by a quarter every 100 ms, which explains the first run. The second row is probably limited by the four cores.
+
+## What failed
+
+- Resyncs were admitted before images in each poll, and both wait for the same throttle. A rebuild could therefore take all of it. They now alternate.
+- A copy was whole only with its hash. One block that was corrupt on every holder then kept each clone from ever replacing a replica, as seed 383 with `--clones` showed.
+  A clone's disk now copies such a block as corrupt after 60 s, and the scrub checks the hash once it is repaired.
+- A scenario expected a refused publication to leave no copy, and the first guess was that an order had overtaken the cancellation. The trace showed
+  that the first host had finished: its two children each get half its rate. Whole copies stay, since the next publication uses them.
+
+## Limits
+
+- A fetch has one chunk in flight, so a round trip bounds its rate.
+- Only the fetching disk's throttle paces the reads of the snapshot. On the parent's disks they count as that volume's reads.
+- A gateway asks every host for its copies, every 2 s while it has callers. It may report a copy that another gateway deleted up to 5 s earlier. The shard then refuses the clone.
+- A damaged tree that also has a corrupt block cannot be checked against its hash. It serves nothing until another holder or the snapshot has repaired that block.

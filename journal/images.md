@@ -39,6 +39,7 @@ The default throttle starts at 16 MiB/s and grows by a quarter every 100 ms, whi
 - Resyncs were admitted before images in each poll, and both wait for the same throttle. A rebuild could therefore take all of it. They now alternate.
 - A copy was whole only with its hash. One block that was corrupt on every holder then kept each clone from ever replacing a replica, as seed 383 with `--clones` showed.
   A clone's disk now copies such a block as corrupt after 60 s, and the scrub checks the hash once it is repaired.
+- A holder repaired only the corrupt block that a peer had asked for, and kept its other one until the next background pass. A scrub now follows a repair, at most every five minutes.
 - A scenario expected a refused publication to leave no copy, and the first guess was that an order had overtaken the cancellation. The trace showed
   that the first host had finished: its two children each get half its rate. Whole copies stay, since the next publication uses them.
 

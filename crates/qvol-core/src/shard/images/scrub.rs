@@ -1,6 +1,9 @@
 //! Reads each image in the background, and compares it with its content hash.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque, btree_map::Entry},
+    time::Duration,
+};
 
 use super::Stage;
 use crate::shard::{
@@ -40,6 +43,8 @@ pub(super) struct ImageScrubber {
     running: Option<(u64, ScrubJob)>,
     budget: ByteBudget,
     idle_since: Duration,
+    /// The images that were repaired within the last [`PASS_DELAY`], with the time of their scrub.
+    repaired_at: BTreeMap<ImageId, Duration>,
 }
 
 impl ImageScrubber {
@@ -49,6 +54,15 @@ impl ImageScrubber {
             && !jobs.any(|job| job.is_urgent && job.tree == stored.tree)
         {
             self.jobs.push_front(ScrubJob::new(image, stored.tree, true));
+        }
+    }
+
+    /// Checks the repaired image's hash, and finds the damage that no read has reached.
+    pub fn record_repair(&mut self, context: &Context, disk: &Disk<impl Storage>, image: ImageId) {
+        self.repaired_at.retain(|_, at| context.get_elapsed(*at) < PASS_DELAY);
+        if let Entry::Vacant(entry) = self.repaired_at.entry(image) {
+            entry.insert(context.now);
+            self.request_scrub(disk, image);
         }
     }
 

@@ -172,8 +172,14 @@ impl ImageWorker {
         token: u64,
         chunk: ImageChunk,
     ) {
-        if let Some((id, fetch)) = self.find_fetch(token) {
-            fetch.store_chunk(context, disk, *id, chunk);
+        let Some((&id, fetch)) = self.find_fetch(token) else { return };
+        let has_corrupt_blocks = |disk: &Disk<_>| {
+            disk.images.by_id.get(&id).is_some_and(|it| !it.corrupt_blocks.is_empty())
+        };
+        let had_corrupt_blocks = has_corrupt_blocks(disk);
+        fetch.store_chunk(context, disk, id, chunk);
+        if had_corrupt_blocks && !has_corrupt_blocks(disk) {
+            self.scrubber.record_repair(context, disk, id);
         }
     }
 

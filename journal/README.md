@@ -110,6 +110,7 @@ the [manual](../README.md#documentation) describes the present.
 - [What a certificate may do, and when it stops](access.md)
 - [The planned restart](planned-restart.md)
 - [Rebalancing](rebalancing.md)
+- [The rate of a rebuild](rebuild-rate.md)
 - [The local cluster: addresses, processes and readiness](local-cluster.md)
 
 ## Measurements

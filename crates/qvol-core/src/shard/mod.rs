@@ -31,7 +31,7 @@ use self::{
     context::{Context, LatencyKind},
     disk::{AfterSync, Disk, QueryOwner},
     images::ImageWorker,
-    repair::background::QueuedScan,
+    repair::background::QueuedScans,
     repair::confirmation::Confirmer,
     repair::import::Importer,
     repair::retention::overlay_runs,
@@ -49,7 +49,9 @@ use crate::{
 struct ReplicaSet<S> {
     disk: Disk<S>,
     replicas: Replicas,
-    scans: Vec<QueuedScan>,
+    scans: Vec<QueuedScans>,
+    /// Includes every replica that has a resync.
+    resyncing: BTreeSet<ReplicaId>,
     throttle: Throttle,
     scrubber: Scrubber,
     confirmer: Confirmer,
@@ -75,6 +77,7 @@ impl<S: Storage> ReplicaSet<S> {
             disk,
             replicas,
             scans: Vec::new(),
+            resyncing: BTreeSet::new(),
             throttle: Throttle::default(),
             scrubber: Scrubber::default(),
             confirmer: Confirmer::default(),
@@ -173,7 +176,10 @@ impl<S: Storage> ReplicaSet<S> {
                 }
                 let had_resync = replica.resync.is_some();
                 let reply = replica.handle_request(context, &mut self.disk, from, address, request);
-                self.needs_admission |= !had_resync && replica.resync.is_some();
+                if !had_resync && replica.resync.is_some() {
+                    self.resyncing.insert(replica.id);
+                    self.needs_admission = true;
+                }
                 match reply {
                     // A controller with a majority replaces the replica. Otherwise it outlasts the outage.
                     Some(ReplicaReply::Report(_) | ReplicaReply::NeedsConfig)

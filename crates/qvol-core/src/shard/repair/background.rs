@@ -1,30 +1,31 @@
 //! Admits resync chunks at both ends: a few at a time, the most endangered volume first.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use crate::shard::{
     ReplicaSet, context::Context, disk::QueryOwner, queues::write_queue::ReceivedChunk,
-    repair::resync::get_priority, repair::throttle::Direction,
+    repair::resync::get_priority, repair::scan_ranges::MAX_CHUNK_COUNT,
+    repair::throttle::Direction,
 };
 use crate::{
     BlockRun, Endpoint, Message, Query, QueryResult, ReplicaAddress, ReplicaReply, ReplicaRequest,
     ResyncRank, Storage,
 };
 
-/// A target's request that waits at its source.
+/// The requests of one target that wait at its source.
 #[derive(Clone, Debug, Hash)]
-pub(crate) struct QueuedScan {
+pub(crate) struct QueuedScans {
     from: Endpoint,
     address: ReplicaAddress,
-    token: u64,
     rank: ResyncRank,
     next_block: u64,
-    request: ReplicaRequest,
+    /// With their tokens. Never empty.
+    requests: VecDeque<(u64, ReplicaRequest)>,
 }
 
 impl<S: Storage> ReplicaSet<S> {
-    /// Queues a [`ReplicaRequest::Scan`]. Past the limit, the least urgent one is refused, which
-    /// frees its target to copy from another host.
+    /// Queues a [`ReplicaRequest::Scan`]. Past the limit, the least urgent target is refused, which
+    /// frees it to copy from another host.
     pub(crate) fn queue_scan(
         &mut self,
         context: &mut Context,
@@ -38,12 +39,23 @@ impl<S: Storage> ReplicaSet<S> {
             return;
         };
         let next_block = blocks.start;
-        self.scans.push(QueuedScan { from, address, token, rank, next_block, request });
-        self.scans.sort_by_key(|scan| get_priority(scan.rank, scan.next_block));
+        let index = self.scans.iter().position(|it| (it.from, it.address) == (from, address));
+        let mut requests = index.map(|index| self.scans.remove(index).requests).unwrap_or_default();
+        requests.retain(|(other, _)| *other != token);
+        if requests.len() == MAX_CHUNK_COUNT {
+            // The target has given up on it.
+            requests.pop_front();
+        }
+        requests.push_back((token, request));
+        self.scans.push(QueuedScans { from, address, rank, next_block, requests });
+        self.scans.sort_by_key(|scans| get_priority(scans.rank, scans.next_block));
         if self.scans.len() > self.disk.get_resync_limits(context).concurrency as usize
-            && let Some(QueuedScan { from, address, token, .. }) = self.scans.pop()
+            && let Some(QueuedScans { from, address, requests, .. }) = self.scans.pop()
         {
-            context.send(from, Message::FromReplica(address, ReplicaReply::ScanRefused { token }));
+            for (token, _) in requests {
+                let reply = ReplicaReply::ScanRefused { token };
+                context.send(from, Message::FromReplica(address, reply));
+            }
         }
         self.needs_admission = true;
     }
@@ -59,8 +71,9 @@ impl<S: Storage> ReplicaSet<S> {
         else {
             return;
         };
-        let Some((reserved_bytes, target)) = self.replicas.values_mut().find_map(|replica| {
-            Some((replica.resync.as_ref()?.get_requested_bytes(token)?, replica))
+        let Some((reserved_bytes, id)) = self.resyncing.iter().find_map(|id| {
+            let resync = self.replicas.get_mut(id)?.resync.as_mut()?;
+            Some((resync.get_requested_bytes(token)?, *id))
         }) else {
             return;
         };
@@ -77,15 +90,15 @@ impl<S: Storage> ReplicaSet<S> {
             let chunk = ReceivedChunk {
                 token,
                 source: source.replica,
-                target: target.id,
+                target: id,
                 is_complete,
                 runs: runs.into_iter().flat_map(BlockRun::into_copies).collect(),
                 next_block,
                 snapshot_sequence,
             };
             self.disk.writes.push_chunk(chunk, context.now);
-        } else if let Some(resync) = &mut target.resync {
-            resync.postpone(context);
+        } else if let Some(resync) = self.replicas.get_mut(&id).and_then(|it| it.resync.as_mut()) {
+            resync.postpone(context, token);
         }
         self.throttle.settle_chunk(Direction::Inbound, context.now, reserved_bytes, bytes);
         self.needs_admission = true;
@@ -107,19 +120,22 @@ impl<S: Storage> ReplicaSet<S> {
         let is_scan =
             |owner: &&QueryOwner| matches!(owner, QueryOwner::Peer { scan_bytes: Some(_), .. });
         let running_count = self.disk.queries.values().filter(is_scan).count();
-        for _ in 0..concurrency.saturating_sub(running_count).min(self.scans.len()) {
+        for _ in 0..concurrency.saturating_sub(running_count) {
+            let QueuedScans { from, address, rank, requests, .. } = self.scans.first_mut()?;
             let available_at = self.throttle.get_available_time(Direction::Outbound);
             if available_at > context.now {
                 return Some(available_at);
             }
-            let mut scan = self.scans.remove(0);
+            let (from, address, (_, mut request)) = (*from, *address, requests.pop_front()?);
+            self.throttle.record_resync(context.now, rank.kind);
+            self.scans.retain(|scans| !scans.requests.is_empty());
             if let ReplicaRequest::Scan { query: Query::Changes { max_bytes, .. }, .. } =
-                &mut scan.request
+                &mut request
             {
                 *max_bytes =
                     self.throttle.reserve_chunk(Direction::Outbound, context.now, *max_bytes, 1);
             }
-            self.run_request(context, scan.from, scan.address, scan.request);
+            self.run_request(context, from, address, request);
         }
         None
     }
@@ -131,24 +147,36 @@ impl<S: Storage> ReplicaSet<S> {
         concurrency: usize,
     ) -> Option<Duration> {
         let now = context.now;
-        let resyncs = || self.replicas.values().filter_map(|replica| replica.resync.as_ref());
-        let running_count = resyncs().filter(|resync| resync.is_running(now)).count();
+        self.resyncing.retain(|id| self.replicas.get(id).is_some_and(|it| it.resync.is_some()));
         if self.disk.is_stalled(context) || self.disk.writes.count_chunks() >= 2 * concurrency {
             return None;
         }
-        let mut targets: Vec<_> = self
-            .replicas
-            .values_mut()
-            .filter(|replica| replica.has_controller(now))
-            .filter(|replica| replica.resync.as_ref().is_some_and(|resync| resync.is_ready(now)))
-            .collect();
-        targets.sort_by_key(|replica| replica.get_resync_priority());
-        for target in targets.into_iter().take(concurrency.saturating_sub(running_count)) {
-            let available_at = self.throttle.get_available_time(Direction::Inbound);
-            if available_at > now {
-                return Some(available_at);
+        let resyncs = self.resyncing.iter().filter_map(|id| {
+            let replica = self.replicas.get(id)?;
+            Some((replica, replica.resync.as_ref()?))
+        });
+        let mut running_count: usize = resyncs.clone().map(|(_, it)| it.count_chunks(now)).sum();
+        let active = resyncs.filter(|(replica, resync)| {
+            resync.count_chunks(now) > 0 || (replica.has_controller(now) && resync.is_ready(now))
+        });
+        // One that a more urgent resync displaces gets no further chunk.
+        let mut targets = Vec::from_iter(active.map(|(it, _)| (it.get_resync_priority(), it.id)));
+        targets.sort_unstable();
+        for (_, id) in targets.into_iter().take(concurrency) {
+            // Each may have one chunk, so that a slow source does not hold up the others.
+            while let Some(target) = self.replicas.get_mut(&id).filter(|it| it.has_controller(now))
+                && let Some(resync) = target.resync.as_ref().filter(|it| it.is_ready(now))
+                && (running_count < concurrency || resync.count_chunks(now) == 0)
+            {
+                let available_at = self.throttle.get_available_time(Direction::Inbound);
+                if available_at > now {
+                    return Some(available_at);
+                }
+                if !target.request_chunk(context, &self.disk, &mut self.throttle) {
+                    break;
+                }
+                running_count += 1;
             }
-            target.request_chunk(context, &self.disk, &mut self.throttle);
         }
         None
     }

@@ -7,5 +7,6 @@ pub(super) mod import;
 pub(super) mod peer_comparison;
 pub(super) mod resync;
 pub(super) mod retention;
+mod scan_ranges;
 pub(super) mod scrub;
 pub(super) mod throttle;

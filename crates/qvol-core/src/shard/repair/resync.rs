@@ -1,4 +1,4 @@
-//! The target's side of a resync: it pulls the blocks whose versions it lacks, one chunk at a time.
+//! The target's side of a resync: it pulls the blocks whose versions it lacks, in chunks.
 
 use std::time::Duration;
 
@@ -8,15 +8,16 @@ use crate::shard::{
     disk::{AfterSync, Disk},
     queues::write_queue::ReceivedChunk,
     records::ResyncCursor,
+    repair::scan_ranges::{CHUNK_TIMEOUT, Chunk, ScanRanges},
     repair::throttle::{Direction, MIN_CHUNK_BYTES, Throttle, get_transfer_time},
 };
 use crate::{
-    BLOCK_BYTES, BlockRun, Lease, Member, Message, Query, ReplicaId, ReplicaReply, ReplicaRequest,
+    BLOCK_BYTES, BlockRun, Lease, LogIndex, Member, Message, Query, ReplicaReply, ReplicaRequest,
     ResyncOrder, ResyncRank, ResyncStatus, Storage, StorageError, timing::from_millis,
 };
 
-/// A chunk can wait behind others at a source that is throttled to its minimum rate.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A crash repeats about this much of a resync. Saving the cursor rewrites the replica's whole record.
+const CURSOR_SAVE_INTERVAL: Duration = from_millis(20);
 const RETRY_DELAY: Duration = from_millis(100);
 /// How long a learner waits for its source's corrupt blocks to be repaired. The voter that it
 /// replaces may hold their only intact copy, and once that is replaced, reads stop waiting for it.
@@ -27,27 +28,16 @@ const FULL_DISK_DELAY: Duration = Duration::from_secs(3);
 const MIN_REFUSED_RANK: u8 = 5;
 
 #[derive(Clone, Debug, Hash)]
-struct Chunk {
-    token: u64,
-    started_at: Duration,
-    max_bytes: u32,
-    unanswered: Vec<ReplicaId>,
-    is_quorum: bool,
-    /// The replica's own, at the request.
-    snapshot_sequence: u64,
-    /// Every source that has answered has scanned at least this far.
-    next_block: u64,
-}
-
-#[derive(Clone, Debug, Hash)]
 pub(crate) struct Resync {
     order: ResyncOrder,
-    cursor: ResyncCursor,
-    chunk: Option<Chunk>,
+    /// The replica is complete through this index once all `ranges` are scanned.
+    commit_index: LogIndex,
+    ranges: ScanRanges,
     /// Counts timeouts, corrupt chunks and slow sources. Each moves the resync on to the next complete source.
     timeout_count: usize,
     retry_at: Duration,
     advanced_at: Option<Duration>,
+    saved_at: Option<Duration>,
     copied_bytes: u64,
     /// The start of the first chunk whose data found no space. The pass scans the whole volume for
     /// discards, which may free that space, and then returns here.
@@ -70,6 +60,14 @@ pub(crate) struct ResyncHistory {
     refused_pass_count: u8,
 }
 
+/// Returns the members that the next chunk is requested from.
+fn select_sources(order: &ResyncOrder, timeout_count: usize) -> &[Member] {
+    if order.is_quorum || order.sources.is_empty() {
+        return &order.sources;
+    }
+    std::slice::from_ref(&order.sources[timeout_count % order.sources.len()])
+}
+
 impl Resync {
     /// A resync that finds no space adds no copy and may never end, so it follows all others, and those
     /// with fewer such passes.
@@ -81,38 +79,36 @@ impl Resync {
         ResyncRank { complete_copies, ..self.order.rank }
     }
 
-    /// Returns the members that the next chunk is requested from.
     fn get_sources(&self) -> &[Member] {
-        let ResyncOrder { sources, is_quorum, .. } = &self.order;
-        if *is_quorum || sources.is_empty() {
-            return sources;
-        }
-        std::slice::from_ref(&sources[self.timeout_count % sources.len()])
+        select_sources(&self.order, self.timeout_count)
     }
 
-    pub fn is_running(&self, now: Duration) -> bool {
-        self.chunk.as_ref().is_some_and(|chunk| now < chunk.started_at + CHUNK_TIMEOUT)
+    /// Returns how many chunks are in flight.
+    pub fn count_chunks(&self, now: Duration) -> usize {
+        self.ranges.count_chunks(now)
     }
 
+    /// Whether another chunk may be requested.
     pub fn is_ready(&self, now: Duration) -> bool {
-        !self.is_running(now) && now >= self.retry_at
+        now >= self.retry_at && self.ranges.find_due_index(now).is_some()
     }
 
-    /// Returns the size limit of the chunk in flight, if it has `token`.
-    pub fn get_requested_bytes(&self, token: u64) -> Option<u32> {
-        self.chunk.as_ref().filter(|chunk| chunk.token == token).map(|chunk| chunk.max_bytes)
+    /// Returns the size limit of the chunk `token`, if that is in flight.
+    pub fn get_requested_bytes(&mut self, token: u64) -> Option<u32> {
+        self.ranges.find_chunk(token).map(|chunk| chunk.max_bytes)
     }
 
     pub fn get_status(&self, now: Duration) -> ResyncStatus {
         ResyncStatus {
             is_running: self.advanced_at.is_some_and(|at| now < at + CHUNK_TIMEOUT),
-            scanned_bytes: self.cursor.next_block * BLOCK_BYTES,
+            scanned_bytes: self.ranges.get_first_block() * BLOCK_BYTES,
             copied_bytes: self.copied_bytes,
         }
     }
 
-    pub fn postpone(&mut self, context: &mut Context) {
-        self.chunk = None;
+    /// Requests the chunk `token` again after a delay, and no other before that.
+    pub fn postpone(&mut self, context: &mut Context, token: u64) {
+        self.ranges.cancel_chunk(token);
         self.retry_at = context.now + RETRY_DELAY + context.draw_jitter(RETRY_DELAY);
     }
 }
@@ -131,7 +127,7 @@ impl Replica {
 
     pub fn get_resync_priority(&self) -> Option<impl Ord + use<>> {
         let resync = self.resync.as_ref()?;
-        Some(get_priority(resync.get_rank(&self.resync_history), resync.cursor.next_block))
+        Some(get_priority(resync.get_rank(&self.resync_history), resync.ranges.get_first_block()))
     }
 
     pub fn follow_resync_order(
@@ -147,12 +143,12 @@ impl Replica {
         };
         match &mut self.resync {
             // A quorum is only known to hold what was committed when the controller named it.
-            Some(resync) if resync.cursor.commit_index > lease.commit_index && order.is_quorum => {}
+            Some(resync) if resync.commit_index > lease.commit_index && order.is_quorum => {}
             Some(resync) => {
                 let old_sources = resync.get_sources().to_vec();
                 resync.order = order;
                 if resync.get_sources() != old_sources {
-                    resync.chunk = None;
+                    resync.ranges.cancel_all_chunks();
                 }
             }
             None => {
@@ -162,11 +158,12 @@ impl Replica {
                 if is_useful(&cursor) && cursor.commit_index <= lease.commit_index {
                     self.resync = Some(Resync {
                         order,
-                        cursor,
-                        chunk: None,
+                        commit_index: cursor.commit_index,
+                        ranges: ScanRanges::new(cursor.next_block),
                         timeout_count: self.resync_history.timeout_count,
                         retry_at: context.now,
                         advanced_at: None,
+                        saved_at: None,
                         copied_bytes: 0,
                         refused_block: None,
                     });
@@ -175,42 +172,51 @@ impl Replica {
         }
     }
 
+    /// Returns whether it has requested one.
     pub fn request_chunk(
         &mut self,
         context: &mut Context,
         disk: &Disk<impl Storage>,
         throttle: &mut Throttle,
-    ) {
+    ) -> bool {
         let snapshot_sequence = self.get_snapshot_sequence();
         let (Some(resync), Some(progress)) = (&mut self.resync, disk.storage.get_progress(self.id))
         else {
-            return;
+            return false;
         };
+        let (history, is_quorum) = (&mut self.resync_history, resync.order.is_quorum);
+        let Some(range) = resync.ranges.prepare_due_range(context.now) else { return false };
         // The scan ignores the size in this replica's config, which may predate a resize.
-        let blocks = resync.cursor.next_block..crate::MAX_VOLUME_BLOCKS;
-        let history = &mut self.resync_history;
-        if let Some(late) = &resync.chunk {
+        let (blocks, late) = (range.blocks.clone(), range.chunk.take());
+        let first_late = late.as_ref().filter(|late| late.timeout_count == resync.timeout_count);
+        if let Some(late) = first_late {
             history.max_chunk_bytes = Some((late.max_bytes / 2).max(MIN_CHUNK_BYTES as u32));
         }
         // The controller may hear a source that this host cannot reach, or whose reads are slow.
-        if resync.chunk.is_some() || history.source_delay >= CHUNK_TIMEOUT {
+        if first_late.is_some() || history.source_delay >= CHUNK_TIMEOUT {
             (resync.timeout_count, history.source_delay) =
                 (resync.timeout_count + 1, Duration::ZERO);
         }
         history.timeout_count = resync.timeout_count;
-        // Any complete source's answer to an earlier request at this cursor is as good as the next.
-        let late = resync.chunk.as_ref().filter(|late| !late.is_quorum && !resync.order.is_quorum);
+        // Any complete source's answer to an earlier request for this range is as good as the next.
+        let late = late.filter(|late| !late.is_quorum && !is_quorum);
         let token = late.map_or_else(|| context.allocate_token(), |late| late.token);
-        let source_count = resync.get_sources().len() as u64;
+        let sources = select_sources(&resync.order, resync.timeout_count);
         let limit_bytes = history.max_chunk_bytes.unwrap_or(u32::MAX);
-        let max_bytes =
-            throttle.reserve_chunk(Direction::Inbound, context.now, limit_bytes, source_count);
-        resync.chunk = Some(Chunk {
+        throttle.record_resync(context.now, resync.order.rank.kind);
+        let max_bytes = throttle.reserve_chunk(
+            Direction::Inbound,
+            context.now,
+            limit_bytes,
+            sources.len() as u64,
+        );
+        range.chunk = Some(Chunk {
             token,
             started_at: context.now,
             max_bytes,
-            unanswered: resync.get_sources().iter().map(|source| source.replica).collect(),
-            is_quorum: resync.order.is_quorum,
+            unanswered: sources.iter().map(|source| source.replica).collect(),
+            is_quorum,
+            timeout_count: resync.timeout_count,
             snapshot_sequence,
             next_block: blocks.end,
         });
@@ -220,7 +226,7 @@ impl Replica {
         let omits_data = resync.refused_block.is_some();
         let request = ReplicaRequest::Scan {
             token,
-            commit_index: resync.cursor.commit_index,
+            commit_index: resync.commit_index,
             query: Query::Changes { blocks, excluded_versions, max_bytes, omits_data },
             rank: resync.get_rank(&self.resync_history),
             snapshot_sequence,
@@ -233,9 +239,10 @@ impl Replica {
                 request.clone(),
             );
         }
+        true
     }
 
-    /// Stores what `source` sent for the chunk in flight.
+    /// Stores what `source` sent for a chunk in flight.
     pub fn store_chunk(
         &mut self,
         context: &mut Context,
@@ -244,14 +251,14 @@ impl Replica {
     ) {
         let own_sequence = self.get_snapshot_sequence();
         let Some(resync) = &mut self.resync else { return };
-        let Some(chunk) = resync.chunk.as_ref().filter(|chunk| chunk.token == token) else {
+        let Some(chunk) = resync.ranges.find_chunk(token) else {
             return;
         };
         // Under other layers, the source or this replica would drop a version that the other keeps.
         if snapshot_sequence != Some(own_sequence)
             || (chunk.is_quorum && chunk.snapshot_sequence != own_sequence)
         {
-            return resync.postpone(context);
+            return resync.postpone(context, token);
         }
         self.report_corrupt_blocks(context, &runs, BlockRun::is_corrupt);
         self.record_corrupt_blocks(disk, &runs);
@@ -262,20 +269,22 @@ impl Replica {
         let may_await_repair =
             is_learner && self.record.config.as_ref().is_some_and(|it| it.voters.len() > 2);
         let Some(resync) = &mut self.resync else { return };
-        let Some(chunk) = &mut resync.chunk else { return };
+        let first_block = resync.ranges.get_first_block();
+        let Some(chunk) = resync.ranges.find_chunk(token) else { return };
         let payload_bytes: usize = runs.iter().map(BlockRun::get_payload_bytes).sum();
         let is_repair_pending = |since| context.get_elapsed(since) < REPAIR_WAIT;
         let history = &mut self.resync_history;
         let needs_repair = may_await_repair
             && runs.iter().any(BlockRun::is_corrupt)
             && is_repair_pending(*history.corrupt_since.get_or_insert(context.now));
-        resync.timeout_count += usize::from(needs_repair);
+        resync.timeout_count +=
+            usize::from(needs_repair && chunk.timeout_count == resync.timeout_count);
         if needs_repair
             || lacks_space
             || !(is_complete || chunk.is_quorum)
             || !runs.iter().all(BlockRun::is_well_formed)
         {
-            return resync.postpone(context);
+            return resync.postpone(context, token);
         }
         let discards =
             Vec::from_iter(runs.iter().filter(|run| run.get_payload_bytes() == 0).cloned());
@@ -292,10 +301,13 @@ impl Replica {
                     && discards.into_iter().all(|run| is_lasting(store_runs(vec![run]))) =>
             {
                 if resync.refused_block.is_none() {
-                    (resync.refused_block, chunk.next_block) = (Some(resync.cursor.next_block), 0);
+                    (resync.refused_block, resync.ranges) = (Some(first_block), ScanRanges::new(0));
+                    resync.advanced_at = Some(context.now);
+                    history.chunk_count = history.chunk_count.wrapping_add(1);
+                    return;
                 }
             }
-            Err(_) => return resync.postpone(context),
+            Err(_) => return resync.postpone(context, token),
         }
         chunk.next_block = chunk.next_block.min(next_block);
         chunk.unanswered.retain(|replica| *replica != source);
@@ -305,19 +317,27 @@ impl Replica {
         let (duration, min_rate) =
             (context.get_elapsed(chunk.started_at), disk.get_resync_limits(context).min_rate);
         let expected_duration = get_transfer_time(payload_bytes as u64, min_rate.as_u64());
-        history.source_delay = (history.source_delay + duration).saturating_sub(expected_duration);
+        // The durations of the chunks in flight overlap.
+        let wait = resync.advanced_at.map_or(duration, |at| duration.min(context.get_elapsed(at)));
+        history.source_delay = (history.source_delay + wait).saturating_sub(expected_duration);
         if duration < CHUNK_TIMEOUT / 4 {
             history.max_chunk_bytes =
                 history.max_chunk_bytes.and_then(|bytes| bytes.checked_add(BLOCK_BYTES as u32));
         }
-        resync.cursor.next_block = chunk.next_block;
-        resync.chunk = None;
+        resync.ranges.finish_chunk(token, payload_bytes, context.now);
+        let next_block = resync.ranges.get_first_block();
         resync.advanced_at = Some(context.now);
         // Once a wait has been in vain there is no other, so that the resync ends.
-        history.corrupt_since.take_if(|since| is_repair_pending(*since));
+        history
+            .corrupt_since
+            .take_if(|since| next_block > first_block && is_repair_pending(*since));
         history.chunk_count = history.chunk_count.wrapping_add(1);
-        let is_at_end = resync.cursor.next_block >= crate::MAX_VOLUME_BLOCKS;
+        let is_at_end = next_block >= crate::MAX_VOLUME_BLOCKS;
         let is_full = disk.storage.get_space().is_full;
+        // The end of a range may cut a discard, and a full disk may refuse its parts.
+        if is_full {
+            resync.ranges.stop_pipelining();
+        }
         if !is_full || (is_at_end && resync.refused_block.is_none()) {
             history.refused_pass_count = 0;
         } else if is_at_end {
@@ -325,7 +345,7 @@ impl Replica {
         }
         if let Some(block) = resync.refused_block {
             if is_at_end || !is_full {
-                (resync.cursor.next_block, resync.refused_block) = (block, None);
+                (resync.ranges, resync.refused_block) = (ScanRanges::new(block), None);
                 resync.retry_at = context.now + FULL_DISK_DELAY * u32::from(is_full);
             }
             return;
@@ -334,8 +354,11 @@ impl Replica {
             return self.finish_resync(context, disk);
         }
         // Even without data, or each interruption would repeat a long scan.
-        self.record.resync_cursor = Some(resync.cursor);
-        if payload_bytes > 0 {
+        self.record.resync_cursor =
+            Some(ResyncCursor { commit_index: resync.commit_index, next_block });
+        let is_saved = |at| context.get_elapsed(at) < CURSOR_SAVE_INTERVAL;
+        if payload_bytes > 0 && !resync.saved_at.is_some_and(is_saved) {
+            resync.saved_at = Some(context.now);
             self.save(disk);
             disk.run_after_sync(context, AfterSync::Publish);
         }
@@ -344,7 +367,7 @@ impl Replica {
     fn finish_resync(&mut self, context: &mut Context, disk: &mut Disk<impl Storage>) {
         let Some(resync) = self.resync.take() else { return };
         // Not the latest commit index: a later write may have skipped a block already scanned.
-        disk.storage.mark_complete(self.id, resync.cursor.commit_index);
+        disk.storage.mark_complete(self.id, resync.commit_index);
         if self.record.resync_cursor.take().is_some() {
             self.save(disk);
         }

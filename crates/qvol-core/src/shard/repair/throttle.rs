@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use crate::shard::context::LatencySample;
-use crate::{BLOCK_BYTES, ResyncLimits, timing::from_millis};
+use crate::{BLOCK_BYTES, ResyncKind, ResyncLimits, timing::from_millis};
 
 /// A chunk holds what the rate allows in this time, which bounds a guest's wait behind it on any link
 /// or disk that carries the rate (`journal/herd.md`).
@@ -29,6 +29,13 @@ const DEFAULT_QUIET_P99: Duration = from_millis(1);
 const IDLE_TIME: Duration = from_millis(1000);
 /// Rises below this are noise on a fast disk.
 const LATENCY_TOLERANCE: Duration = Duration::from_micros(100);
+/// The isolation target of a light guest is twice its quiet p99, plus this.
+const ISOLATION_ALLOWANCE: Duration = from_millis(2);
+/// Below the maximum rate divided by this, only a write that takes [`REBUILD_FLOOR_LATENCY`] slows a rebuild.
+const REBUILD_FLOOR_DIVISOR: u64 = 4;
+const REBUILD_FLOOR_LATENCY: Duration = from_millis(20);
+/// A kind of resync counts as running for this long after its last chunk.
+const KIND_TIMEOUT: Duration = from_millis(500);
 
 pub(crate) fn get_transfer_time(bytes: u64, bytes_per_second: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)
@@ -72,6 +79,10 @@ struct LatencyTracker {
 }
 
 impl LatencyTracker {
+    fn is_active(&self, now: Duration) -> bool {
+        self.completed_at.is_some_and(|at| now < at + IDLE_TIME)
+    }
+
     /// The lower tercile of the windows ignores a start, a stall or a burst of large writes. If that
     /// has kept the rate `is_pinned` near its minimum, the highest window applies.
     fn record_quiet_latency(&mut self, latency: Duration, is_pinned: bool) {
@@ -113,6 +124,8 @@ pub(crate) struct Throttle {
     /// When nothing was last copied, or the rate was well above its minimum.
     unpinned_at: Duration,
     copied_at: Option<Duration>,
+    /// The last chunk of each [`ResyncKind`].
+    resynced_at: [Option<Duration>; 3],
     /// Since `grown_at`, indexed by [`Direction`].
     copied_bytes: [u64; 2],
     /// In the busier direction, before `grown_at`. The peers may hold it far below `rate`.
@@ -123,6 +136,34 @@ impl Throttle {
     fn get_quiet_p99(&self) -> Duration {
         let [commit, sync] = self.trackers.each_ref().map(|tracker| tracker.quiet_p99);
         commit.unwrap_or(DEFAULT_QUIET_P99).max(sync.unwrap_or_default())
+    }
+
+    /// Returns the kind of resync whose rules apply.
+    fn get_kind(&self, now: Duration) -> Option<ResyncKind> {
+        let is_running =
+            |kind: &_| self.resynced_at[*kind as usize].is_some_and(|at| now < at + KIND_TIMEOUT);
+        let kinds = [ResyncKind::Rebuild, ResyncKind::CatchUp, ResyncKind::Move];
+        kinds.into_iter().find(is_running)
+    }
+
+    /// Returns the latency above which a write cuts the rate.
+    ///
+    /// A learner copies a whole volume, so it may use the guests' isolation target. Voters catch up in
+    /// herds, which involve every host, and must not even double the p99.
+    fn get_max_latency(&self, now: Duration, max_rate: u64) -> Duration {
+        let isolation_target = self.get_quiet_p99() * 2 + ISOLATION_ALLOWANCE;
+        match self.get_kind(now) {
+            Some(ResyncKind::CatchUp) | None => self.get_quiet_p99() * 11 / 8 + LATENCY_TOLERANCE,
+            Some(ResyncKind::Rebuild) if self.rate <= max_rate / REBUILD_FLOOR_DIVISOR => {
+                isolation_target.max(REBUILD_FLOOR_LATENCY)
+            }
+            Some(ResyncKind::Rebuild | ResyncKind::Move) => isolation_target,
+        }
+    }
+
+    /// Precedes each chunk of a resync.
+    pub fn record_resync(&mut self, now: Duration, kind: ResyncKind) {
+        self.resynced_at[kind as usize] = Some(now);
     }
 
     /// Returns when the next chunk may start.
@@ -138,14 +179,20 @@ impl Throttle {
         max_bytes: u32,
         copy_count: u64,
     ) -> u32 {
-        // A resync has one chunk in flight, so it needs larger ones where a round trip takes longer.
-        let max_burst = self.get_quiet_p99().max(MIN_BURST);
+        let has_guests = self.trackers.iter().any(|tracker| tracker.is_active(now));
+        // A resync has few chunks in flight, so it needs larger ones where a round trip takes longer.
+        // Without guests, only the timeout wakes the thread, and that is rounded up.
+        let max_burst = self.get_quiet_p99().max(MIN_BURST * if has_guests { 1 } else { 3 });
+        let (chunk_time, max_late_bytes) = match self.get_kind(now) {
+            Some(ResyncKind::CatchUp) if has_guests => (CHUNK_TIME / 2, MAX_LATE_CHUNK_BYTES / 4),
+            _ => (CHUNK_TIME, MAX_LATE_CHUNK_BYTES),
+        };
         let budget = &mut self.budgets[direction as usize];
         budget.postpone(now.saturating_sub(max_burst));
         let get_bytes = |time: Duration| (self.rate as f64 * time.as_secs_f64()) as u64;
         let bytes = get_bytes(CHUNK_TIME + now.saturating_sub(budget.available_at))
-            .clamp(MIN_CHUNK_BYTES, MAX_LATE_CHUNK_BYTES)
-            .max(get_bytes(CHUNK_TIME).min(MAX_CHUNK_BYTES));
+            .clamp(MIN_CHUNK_BYTES, max_late_bytes)
+            .max(get_bytes(chunk_time).min(MAX_CHUNK_BYTES));
         let bytes = (bytes - bytes % BLOCK_BYTES).min(max_bytes.into());
         budget.charge(bytes * copy_count, self.rate);
         bytes as u32
@@ -195,7 +242,7 @@ impl Throttle {
             self.unpinned_at = now;
         }
         let is_pinned = now >= self.unpinned_at + MAX_PINNED_TIME;
-        let max_latency = self.get_quiet_p99() * 11 / 8 + LATENCY_TOLERANCE;
+        let max_latency = self.get_max_latency(now, limits.max_rate.as_u64());
         for sample in samples.drain(..) {
             let tracker = &mut self.trackers[sample.kind as usize];
             tracker.completed_at = Some(now);
@@ -221,7 +268,7 @@ impl Throttle {
 
     fn grow_rate(&mut self, now: Duration, is_copying: bool) {
         let write_counts = self.trackers.iter_mut().filter_map(|tracker| {
-            let is_active = tracker.completed_at.is_some_and(|at| now < at + IDLE_TIME);
+            let is_active = tracker.is_active(now);
             Some(std::mem::take(&mut tracker.write_count)).filter(|_| is_active)
         });
         let max_growth = self.rate / 4;
@@ -250,13 +297,18 @@ mod tests {
 
     /// Runs 2,000 writes a second, of which `draw_latency` gets the second. Copying starts at second 5.
     /// Returns the bytes a second that were copied from second 25 to 34.
-    fn measure_copy_rate(mut draw_latency: impl FnMut(u64) -> Duration) -> u64 {
+    fn measure_copy_rate(draw_latency: impl FnMut(u64) -> Duration) -> u64 {
+        measure_resync_rate(ResyncKind::CatchUp, draw_latency)
+    }
+
+    fn measure_resync_rate(kind: ResyncKind, mut draw_latency: impl FnMut(u64) -> Duration) -> u64 {
         let (mut throttle, mut total_bytes) = (Throttle::default(), 0);
         for now in (0..68_000).map(|step| Duration::from_micros(500) * step) {
             let started_at = now.saturating_sub(draw_latency(now.as_secs()));
             let sample = LatencySample { kind: LatencyKind::Commit, started_at, completed_at: now };
             throttle.adjust_rate(now, &mut vec![sample], ResyncLimits::default());
             while now.as_secs() >= 5 && throttle.get_available_time(Direction::Inbound) <= now {
+                throttle.record_resync(now, kind);
                 let bytes = throttle.reserve_chunk(Direction::Inbound, now, u32::MAX, 1);
                 throttle.settle_chunk(Direction::Inbound, now, bytes, bytes.into());
                 total_bytes += if now.as_secs() >= 25 { u64::from(bytes) } else { 0 };
@@ -279,6 +331,27 @@ mod tests {
             (min_rate * 99 / 100..min_rate * 2).contains(&copy_rate),
             "copy_rate is {copy_rate}"
         );
+    }
+
+    #[test]
+    fn a_learner_uses_the_isolation_target_and_only_a_rebuild_has_a_floor() {
+        let measure_mib = |kind, millis| {
+            measure_resync_rate(kind, |second| from_millis(if second < 24 { 1 } else { millis }))
+                >> 20
+        };
+        for (kind, millis, expected_mib) in [
+            (ResyncKind::CatchUp, 3, 15..32),
+            (ResyncKind::Move, 3, 495..505),
+            (ResyncKind::Move, 5, 15..32),
+            (ResyncKind::Rebuild, 5, 93..150),
+            (ResyncKind::Rebuild, 25, 15..32),
+        ] {
+            let mib = measure_mib(kind, millis);
+            assert!(
+                expected_mib.contains(&mib),
+                "{kind:?} beside writes of {millis} ms: {mib} MiB/s"
+            );
+        }
     }
 
     #[test]

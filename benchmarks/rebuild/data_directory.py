@@ -1,0 +1,1 @@
+../compare/data_directory.py

@@ -1,0 +1,1 @@
+../compare/mapped_files.py

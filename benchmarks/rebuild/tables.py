@@ -1,0 +1,1 @@
+../compare/tables.py

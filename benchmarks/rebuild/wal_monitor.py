@@ -1,0 +1,1 @@
+../compare/wal_monitor.py

@@ -1,0 +1,50 @@
+# The rate of a rebuild
+
+[Flow control](../docs/flow-control.md#the-shards-queues) has the rules, and [herd.md](herd.md) the throttle's origin.
+
+## Problem
+
+A replica was copied at 260 MiB/s between idle hosts, and at 95 MiB/s beside a host's peak of 6,000 writes a second. So a lost host
+took 33 minutes, against a target of 15. A resync had one chunk in flight, and any write above 1.4 times the quiet p99 cut the rate.
+
+## Several chunks
+
+Only the source knows where a chunk ends, because it ends at a byte limit. Two designs were rejected without a measurement:
+
+- Requests that continue the previous one. The source's reads stay serial.
+- Four cursors, each over a quarter of the volume. The durable cursor no longer is one number, and the target's allocation interleaves distant ranges.
+
+The target instead splits off a range of the length that recent chunks covered, and requests what a chunk leaves again. The cursor is the lowest
+unfinished block. A chunk that fails or takes 50 ms returns the resync to one open-ended request, which also crosses a hole in one round trip.
+The cursor is saved every 20 ms, and not for each chunk.
+
+| Simulated herd, 24 hosts, seeds 0, 2 and 3: p99 over the quiet p99 | 10 Gbit/s | 2 Gbit/s | 500 Mbit/s |
+|---|---|---|---|
+| One chunk for each resync | 1.22, 1.18, 1.20 | 1.69, 1.78, 1.72 | 1.81, 1.70, 1.69 |
+| Four for each resync, of half the size | 1.14, 1.15, 1.11 | **2.04**, 1.70, 1.66 | 1.91, 1.96, 1.88 |
+| Four for the disk, and at least one for each resync | 1.17, 1.20, 1.19 | 1.69, 1.60, 1.69 | 1.80, 1.79, 1.72 |
+| That, of half the size (chosen for stale voters beside guests) | 1.15, 1.15, 1.08 | 1.70, 1.63, 1.63 | 1.86, 1.89, 1.72 |
+
+The second row misses the limit of 2. Until its first cut, the rate is above a slow link's, and the link's queue then holds all that is in flight.
+
+`resync_admission_protects_bystanders` requires 3 times the p99 without admission, and got 2.94 to 3.14. The smaller chunks alone give 3.2 to 3.4.
+It now gets about 6, mostly because the control, which has no limits, also keeps more chunks in flight.
+
+## The threshold
+
+One threshold cannot serve both cases. A herd must not double the p99, and the isolation target allows twice the p99 plus 2 ms. So the controller states
+the kind of each resync, and only learners use the isolation target.
+
+An unconditional floor of 128 MiB/s would exceed a link of 1 Gbit/s, and stall its guests. So the floor, a quarter of `resync_max_rate`, only raises the threshold to 20 ms.
+
+| Simulated `lost-host`, 24 hosts, 500 writes a second each | Redundant after | Write p99 (quiet) |
+|---|---|---|
+| 10 Gbit/s, before; after | 18; 12 s | 0.8; 1.0 ms (0.6) |
+| 1 Gbit/s, before; after | 97; 46 s | 1.0; **4.7** ms (0.75) |
+
+These two rows had four chunks for each resync. On the slow link the floor misses the isolation target of 3.5 ms, and halves the time with two copies.
+
+## Order
+
+A move off a full disk has two complete copies, as a rebuild has, and the copy that was further along went first. In `full_resyncs.rebuild_from_shared_sources.moving_neighbours`
+that cost the rebuild 23 s. The kind now breaks that tie.

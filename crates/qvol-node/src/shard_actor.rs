@@ -208,8 +208,9 @@ impl<S: Storage> Actor for ShardActor<S> {
         self.shard.start_poll();
         self.monitor.poll_micros.store(self.shard.get_poll_time().as_micros() as u64, Relaxed);
         self.send_messages(links, iteration);
-        self.shard.finish_poll();
-        self.send_messages(links, iteration);
+        if self.shard.finish_poll() {
+            self.send_messages(links, iteration);
+        }
         if let Some(on_serving) = self.on_serving.take() {
             on_serving();
         }

@@ -255,9 +255,13 @@ impl Replica {
         None
     }
 
+    pub fn has_unacknowledged_entries(&self) -> bool {
+        !self.unacknowledged.is_empty()
+    }
+
     /// Queues the acknowledgement of the entries accepted since the last call.
     pub fn flush_acks(&mut self, context: &Context, disk: &mut Disk<impl Storage>) {
-        if !self.unacknowledged.is_empty() {
+        if self.has_unacknowledged_entries() {
             self.queue_ack(context, disk);
         }
     }

@@ -115,6 +115,9 @@ impl<S: Storage> Shard<S> {
         if context.incidents.is_blocked(&message) {
             return;
         }
+        if !matches!(message, Message::ToReplica(..)) {
+            self.set.wake_background();
+        }
         let ReplicaSet { disk, replicas, scrubber, image_worker, throttle, .. } = &mut self.set;
         match message {
             Message::ToReplica(address, ref request)
@@ -187,20 +190,23 @@ impl<S: Storage> Shard<S> {
     /// The part of [`Shard::poll`] before any disk I/O starts. A caller that sends the messages at
     /// this point does not delay them by the submission.
     pub fn start_poll(&mut self) {
-        self.set.disk.reads.start_poll();
         self.set.disk.storage.complete(self.clock.get_uptime());
         self.set.process_completions(&mut self.context);
         self.run_timers();
         self.run_until_idle();
     }
 
-    /// The rest of [`Shard::poll`].
-    pub fn finish_poll(&mut self) {
+    /// The rest of [`Shard::poll`]. Returns whether it may have added a message or changed the marker.
+    pub fn finish_poll(&mut self) -> bool {
+        let mut has_completions = false;
         self.set.disk.submit_io(&self.context);
         while self.set.process_completions(&mut self.context) {
+            has_completions = true;
             self.run_until_idle();
             self.set.disk.submit_io(&self.context);
         }
+        self.set.disk.reads.finish_poll();
+        has_completions
     }
 
     /// Returns the next message to send, with its receiver. Dropping it is safe.
@@ -285,6 +291,7 @@ impl<S: Storage> Shard<S> {
         if context.now >= self.next_housekeeping_at {
             self.next_housekeeping_at = context.now + HOUSEKEEPING_INTERVAL;
             disk.save_witnesses(context.now);
+            replicas.expire_summaries();
             context.latencies.remove_idle(context.now);
             replicas.delete_expired_pending_replicas(disk, context.now);
             scrubber.request_rechecks(context, replicas);

@@ -1,11 +1,6 @@
 //! The storage that a host's replicas share, with the replies that wait for it.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use super::{
     clones::CloneRead,
@@ -109,9 +104,8 @@ pub(super) struct Disk<S> {
     pub images: Images,
     /// Covers what the evidence of a rollback has changed.
     pub verdict_position: WalPosition,
-    pub queries: BTreeMap<u64, QueryOwner>,
     pub writes: WriteQueue,
-    pub reads: ReadQueue,
+    pub reads: ReadQueue<QueryOwner>,
     is_start_durable: bool,
     sync_waiters: VecDeque<SyncWaiter>,
     /// The position of the last witness record that is not durable, and since when one has waited.
@@ -135,7 +129,6 @@ impl<S: Storage> Disk<S> {
             cohorts: Cohorts::default(),
             images: Images::default(),
             verdict_position: 0,
-            queries: BTreeMap::new(),
             writes: WriteQueue::default(),
             reads: ReadQueue::default(),
             is_start_durable: false,
@@ -304,24 +297,14 @@ impl<S: Storage> Disk<S> {
         query: Query,
         owner: QueryOwner,
     ) -> bool {
-        let token = context.allocate_token();
-        let read = match *if let QueryOwner::Clone(read) = &owner { &read.owner } else { &owner } {
+        let reader = if let QueryOwner::Clone(read) = &owner { &read.owner } else { &owner };
+        let read = match *reader {
             QueryOwner::Peer { address, token, scan_bytes: None, .. } => {
                 Some((address.replica, address.epoch, token))
             }
             _ => None,
         };
-        let has_room = self.reads.push_query(
-            (token, replica, query),
-            read,
-            weight,
-            &self.storage,
-            context.now,
-        );
-        if has_room {
-            self.queries.insert(token, owner);
-        }
-        has_room
+        self.reads.push_query((owner, replica, query), read, weight, &mut self.storage, context.now)
     }
 
     /// Returns the commit index and the complete index of `replica`.

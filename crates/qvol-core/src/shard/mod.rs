@@ -58,7 +58,9 @@ struct ReplicaSet<S> {
     importer: Importer,
     image_worker: ImageWorker,
     /// Replicas that accepted entries in this poll.
-    dirty: BTreeSet<ReplicaId>,
+    dirty: Vec<ReplicaId>,
+    /// When resyncs, scrubs and imports next have work. Each input of theirs resets it.
+    background_at: Duration,
     needs_admission: bool,
     /// When the throttle lets the next waiting chunk start.
     next_admission_at: Option<Duration>,
@@ -83,7 +85,8 @@ impl<S: Storage> ReplicaSet<S> {
             confirmer: Confirmer::default(),
             importer: Importer::default(),
             image_worker: ImageWorker::default(),
-            dirty: BTreeSet::new(),
+            dirty: Vec::new(),
+            background_at: Duration::ZERO,
             needs_admission: false,
             next_admission_at: None,
         };
@@ -141,6 +144,7 @@ impl<S: Storage> ReplicaSet<S> {
                     && !replica.has_corrupt_blocks(&self.disk)
                 {
                     self.scrubber.request_verification(replica.id);
+                    self.wake_background();
                 }
                 return;
             }
@@ -171,8 +175,8 @@ impl<S: Storage> ReplicaSet<S> {
                     && !is_counted_as_lost
                     && replica.record.volume == address.volume =>
             {
-                if is_append {
-                    self.dirty.insert(replica.id);
+                if is_append && !replica.has_unacknowledged_entries() {
+                    self.dirty.push(replica.id);
                 }
                 let had_resync = replica.resync.is_some();
                 let reply = replica.handle_request(context, &mut self.disk, from, address, request);
@@ -206,11 +210,24 @@ impl<S: Storage> ReplicaSet<S> {
     /// Queues the acknowledgements and starts the background work that this poll made due.
     pub fn flush(&mut self, context: &mut Context) {
         self.run_waiting_work(context);
-        while let Some(id) = self.dirty.pop_first() {
+        self.dirty.sort_unstable();
+        for id in self.dirty.drain(..) {
             if let Some(replica) = self.replicas.get_mut(&id) {
                 replica.flush_acks(context, &mut self.disk);
             }
         }
+        if self.needs_admission || context.now >= self.background_at {
+            self.run_background(context);
+        }
+        self.image_worker.advance(context, &mut self.disk, &mut self.throttle);
+        self.disk.reads.start_due_queries(&mut self.disk.storage, context.now);
+    }
+
+    fn wake_background(&mut self) {
+        self.background_at = Duration::ZERO;
+    }
+
+    fn run_background(&mut self, context: &mut Context) {
         let limits = self.disk.get_resync_limits(context);
         self.disk.set_min_background_rate(context, limits.min_rate.as_u64());
         self.throttle.adjust_rate(context.now, &mut context.latency_samples, limits);
@@ -224,23 +241,18 @@ impl<S: Storage> ReplicaSet<S> {
         self.scrubber.advance(context, &mut self.disk, &self.replicas);
         self.confirmer.advance(context, &mut self.disk, &mut self.replicas);
         self.importer.advance(context, &mut self.disk, &mut self.replicas, &self.throttle);
-        self.image_worker.advance(context, &mut self.disk, &mut self.throttle);
-        self.disk.reads.start_due_queries(&mut self.disk.storage, context.now);
-    }
-
-    pub fn get_deadline(&self) -> Duration {
-        [
+        let deadlines = [
             self.next_admission_at,
             self.scrubber.get_deadline(),
             self.importer.get_deadline(&self.throttle),
-            self.image_worker.get_deadline(),
-            self.disk.resume_at,
-            self.disk.reads.get_deadline(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
-        .unwrap_or(Duration::MAX)
+        ];
+        self.background_at = deadlines.into_iter().flatten().fold(Duration::MAX, Duration::min);
+    }
+
+    pub fn get_deadline(&self) -> Duration {
+        let deadlines =
+            [self.image_worker.get_deadline(), self.disk.resume_at, self.disk.reads.get_deadline()];
+        deadlines.into_iter().flatten().fold(self.background_at, Duration::min)
     }
 
     pub fn tick(&mut self) {
@@ -341,14 +353,16 @@ impl<S: Storage> ReplicaSet<S> {
             context.counters.corrupt_blocks_found +=
                 corrupt.map(|run| run.block_count).sum::<u64>();
         }
-        self.disk.reads.finish_query(token, context.now);
-        let (owner, result) = match self.disk.queries.remove(&token) {
+        let (owner, result) = match self.disk.reads.finish_query(token, context.now) {
             Some(QueryOwner::Clone(read)) => match read.advance(context, &mut self.disk, result) {
                 Some((owner, result)) => (Some(owner), result),
                 None => return,
             },
             owner => (owner, result),
         };
+        if !matches!(owner, Some(QueryOwner::Peer { scan_bytes: None, .. })) {
+            self.wake_background();
+        }
         match owner {
             Some(QueryOwner::Peer { node, address, token, is_complete, scan_bytes, snapshots }) => {
                 self.needs_admission |= scan_bytes.is_some();

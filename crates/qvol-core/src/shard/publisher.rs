@@ -54,15 +54,26 @@ impl Publisher {
         }
         let is_whole = self.disk.is_none();
         let is_starting = rollback_check.is_starting();
-        let summaries =
-            replicas.values().map(|it| summarize_replica(context, disk, it, is_starting));
-        let changed_replicas = summaries.filter_map(|it| self.find_change(it)).collect();
+        if is_whole {
+            replicas.expire_summaries();
+        }
+        let mut changed_replicas = Vec::new();
+        for (replica, expiry) in replicas.list_expired_summaries(context.now) {
+            let summary = summarize_replica(context, disk, replica, is_starting);
+            // What the storage changes by itself, such as the allocated bytes, waits for the housekeeping.
+            let ReplicaStatus { resync, import, .. } = &summary.status;
+            if summary.lease_expiry.is_none() && resync.is_none() && import.is_none() {
+                *expiry = replica.lease.get_expiry();
+            }
+            changed_replicas.extend(self.find_change(summary));
+        }
         let old_incidents = std::mem::replace(&mut self.incidents, context.incidents.list_all());
         let incidents = self.incidents.iter().filter(|it| !old_incidents.contains(it)).cloned();
         let incidents = Vec::from_iter(incidents);
         let (tombstones, forgotten_volumes) = replicas.tombstones.take_changes(is_whole);
+        let deleted_count = self.replicas.len() - replicas.len();
         let deleted = self.replicas.extract_if(.., |id, _| replicas.get(id).is_none());
-        let deleted_replicas = deleted.map(|(id, _)| id).collect();
+        let deleted_replicas = deleted.take(deleted_count).map(|(id, _)| id).collect();
         let is_verdict_durable = disk.storage.get_durable_position() >= disk.verdict_position;
         let checked = rollback_check.list_checked_peers().filter(|_| is_verdict_durable);
         let update = ShardUpdate {

@@ -1,6 +1,9 @@
 //! The replicas of one disk: creates, activates and deletes them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 
 use super::{
     acceptor::Replica, context::Context, disk::Disk, leases::LeaseState, records::ReplicaRecord,
@@ -17,13 +20,16 @@ const PENDING_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug)]
 pub(super) struct Replicas {
-    by_id: BTreeMap<ReplicaId, Replica>,
+    /// In the order of the ids.
+    by_id: IndexMap<ReplicaId, Replica, FxBuildHasher>,
+    /// For each index of `by_id`, until when the replica's published summary holds. Any mutable access ends that.
+    summary_expiries: Vec<Duration>,
     pub tombstones: Tombstones,
 }
 
 impl Replicas {
     pub fn new(tombstones: Tombstones) -> Self {
-        Self { by_id: BTreeMap::new(), tombstones }
+        Self { by_id: IndexMap::default(), summary_expiries: Vec::new(), tombstones }
     }
 
     pub fn len(&self) -> usize {
@@ -35,7 +41,9 @@ impl Replicas {
     }
 
     pub fn get_mut(&mut self, id: &ReplicaId) -> Option<&mut Replica> {
-        self.by_id.get_mut(id)
+        let (index, _, replica) = self.by_id.get_full_mut(id)?;
+        self.summary_expiries[index] = Duration::ZERO;
+        Some(replica)
     }
 
     pub fn values(&self) -> impl Iterator<Item = &Replica> {
@@ -43,12 +51,39 @@ impl Replicas {
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.by_id.values_mut()
+        self.select_mut(|_| true)
+    }
+
+    /// Unlike a filter of [`Self::values_mut`], it keeps the summaries of the other replicas.
+    pub fn select_mut(
+        &mut self,
+        predicate: impl Fn(&Replica) -> bool,
+    ) -> impl Iterator<Item = &mut Replica> {
+        let pairs = self.by_id.values_mut().zip(&mut self.summary_expiries);
+        pairs.filter(move |(replica, _)| predicate(replica)).map(|(replica, expiry)| {
+            *expiry = Duration::ZERO;
+            replica
+        })
+    }
+
+    pub fn expire_summaries(&mut self) {
+        self.summary_expiries.fill(Duration::ZERO);
+    }
+
+    /// Returns each replica whose summary may have changed, with the expiry for the caller to set.
+    pub fn list_expired_summaries(
+        &mut self,
+        now: Duration,
+    ) -> impl Iterator<Item = (&Replica, &mut Duration)> {
+        self.by_id.values().zip(&mut self.summary_expiries).filter(move |(_, it)| **it <= now)
     }
 
     /// Replaces any replica of the same id.
     pub fn insert(&mut self, replica: Replica) {
-        self.by_id.insert(replica.id, replica);
+        match self.by_id.insert_sorted(replica.id, replica) {
+            (index, None) => self.summary_expiries.insert(index, Duration::ZERO),
+            (index, Some(_)) => self.summary_expiries[index] = Duration::ZERO,
+        }
     }
 
     pub fn find_by_volume(&self, volume: VolumeId) -> impl Iterator<Item = &Replica> {
@@ -78,7 +113,7 @@ impl Replicas {
                 space.free_bytes.saturating_add(missing_bytes)
             ));
         }
-        if let Some(pending) = self.values_mut().find(|replica| replica.is_pending(volume)) {
+        if let Some(pending) = self.select_mut(|replica| replica.is_pending(volume)).next() {
             (pending.record.required_bytes, pending.lease) =
                 (required_bytes, LeaseState::new(context.now));
             return Ok(pending.id);
@@ -156,7 +191,7 @@ impl Replicas {
         location: &Location,
     ) {
         let config = &location.config;
-        for replica in self.values_mut() {
+        for replica in self.select_mut(|replica| replica.record.volume == config.volume) {
             if replica.is_diverged_from(disk, config) {
                 context.needs_update |= !replica.doubt.is_contradicted();
                 replica.doubt.record_contradiction(config.version.epoch);
@@ -212,7 +247,7 @@ impl Replicas {
         if context.is_overloaded {
             return;
         }
-        for replica in self.values_mut().filter(|it| it.record.volume == volume && it.is_intact()) {
+        for replica in self.select_mut(|it| it.record.volume == volume && it.is_intact()) {
             let address = replica.get_address();
             if replica.lease.shorten_if_idle(context, address.epoch) {
                 context
@@ -224,7 +259,7 @@ impl Replicas {
     /// A control connection to `node` broke, so its process has probably ended. A controller that
     /// is still there renews its lease in time.
     pub fn shorten_leases_of(&mut self, context: &Context, node: NodeId) {
-        for replica in self.values_mut().filter(|replica| replica.record.promised.node == node) {
+        for replica in self.select_mut(|replica| replica.record.promised.node == node) {
             replica.lease.shorten(context.now + LEASE_INTERVAL + SLOW_TICK * 2);
         }
     }
@@ -260,7 +295,11 @@ impl Replicas {
         disk: &mut Disk<impl Storage>,
         predicate: impl Fn(&Replica) -> bool,
     ) {
-        for (id, _) in self.by_id.extract_if(.., |_, replica| predicate(replica)) {
+        let ids = Vec::from_iter(self.values().filter(|it| predicate(it)).map(|it| it.id));
+        for id in ids {
+            if let Some((index, ..)) = self.by_id.shift_remove_full(&id) {
+                self.summary_expiries.remove(index);
+            }
             disk.writes.release_replica(id);
             disk.storage.delete_replica(id);
             disk.storage.delete_record(RecordKey::Replica(id));

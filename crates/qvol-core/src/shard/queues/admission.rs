@@ -33,14 +33,11 @@ impl<S: Storage> ReplicaSet<S> {
             return self.run_request(context, from, address, request);
         };
         let work = Work::Request { from, address, request };
-        disk.writes.push_request(
-            replica.id,
-            replica.get_weight(),
-            work,
-            &disk.storage,
-            context.now,
-        );
-        self.run_due_work(context);
+        let (id, weight) = (replica.id, replica.get_weight());
+        match disk.writes.push_request(id, weight, work, &mut disk.storage, context.now) {
+            Some(work) => self.run_work(context, work),
+            None => self.run_due_work(context),
+        }
     }
 
     /// Gives the storage all queued and staged work that it may have now.
@@ -60,6 +57,9 @@ impl<S: Storage> ReplicaSet<S> {
     }
 
     fn run_work(&mut self, context: &mut Context, work: Work) {
+        if !matches!(work, Work::Request { .. }) {
+            self.wake_background();
+        }
         match work {
             Work::Request { from, address, request } => {
                 self.run_request(context, from, address, request)

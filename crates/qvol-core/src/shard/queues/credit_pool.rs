@@ -1,6 +1,6 @@
 //! Divides the memory for entries that are not yet durable among a shard's replicas.
 
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 
 use crate::ReplicaId;
 
@@ -10,10 +10,10 @@ pub(crate) const POOL_BYTES: usize = 64 << 20;
 /// Twice what a volume can have uncommitted, so only a member behind the quorum runs out of it.
 const MAX_CREDIT_BYTES: usize = 8 << 20;
 
-#[derive(Clone, Debug, Default, Hash)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct CreditPool {
     /// What each writing replica has of the second half, and whether it has a backlog.
-    extra_bytes: BTreeMap<ReplicaId, (usize, bool)>,
+    extra_bytes: FxHashMap<ReplicaId, (usize, bool)>,
     total_extra_bytes: usize,
     backlog_count: u32,
 }

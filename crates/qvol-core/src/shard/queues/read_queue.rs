@@ -1,9 +1,9 @@
 //! Holds queries until it is their turn at the device.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use slab::Slab;
 
 use crate::shard::queues::disk_queue::{DiskQueue, Flow, Ticket};
 use crate::{Epoch, Priority, Query, ReplicaId, Storage, Weight};
@@ -17,27 +17,55 @@ const MAX_FLOW_QUERY_COUNT: usize = 4096;
 /// spends copying. Beyond this, only light queries start.
 const MAX_POLL_BYTES: usize = 512 << 10;
 
-#[derive(Clone, Debug, Default)]
-pub(crate) struct ReadQueue {
-    queue: DiskQueue<(u64, ReplicaId, Query)>,
-    /// By token.
-    running: BTreeMap<u64, Ticket>,
-    /// The reads that are queued or running, and the same by token. A controller repeats a late
-    /// read, and each repeat that reached the device would make the others later.
-    reads: BTreeSet<ReadKey>,
-    reads_by_token: BTreeMap<u64, ReadKey>,
-    /// Of the queries that have started in this poll.
-    poll_bytes: usize,
+#[derive(Clone, Debug)]
+struct PendingQuery<O> {
+    owner: O,
+    read: Option<ReadKey>,
+    /// Set once the storage has the query.
+    ticket: Option<Ticket>,
 }
 
-impl ReadQueue {
-    /// Returns false, and queues nothing, if the query's flow has too many or `read` is a repeat.
+/// `O` says who gets a query's result.
+#[derive(Clone, Debug)]
+pub(crate) struct ReadQueue<O> {
+    /// With each query's key in `pending`.
+    queue: DiskQueue<(usize, ReplicaId, Query)>,
+    /// The queries that are queued or running. A key is the storage's token.
+    pending: Slab<PendingQuery<O>>,
+    /// Those of `pending`. A controller repeats a late read, and each repeat that reached the device
+    /// would make the others later.
+    reads: FxHashSet<ReadKey>,
+    /// Of the queries that have started in this poll.
+    poll_bytes: usize,
+    /// The last poll has reached [`MAX_POLL_BYTES`].
+    needs_poll: bool,
+}
+
+impl<O> Default for ReadQueue<O> {
+    fn default() -> Self {
+        Self {
+            queue: DiskQueue::default(),
+            pending: Slab::new(),
+            reads: FxHashSet::default(),
+            poll_bytes: 0,
+            needs_poll: false,
+        }
+    }
+}
+
+fn has_capacity(poll_bytes: usize) -> impl Fn(Priority) -> bool {
+    move |priority| priority == Priority::Light || poll_bytes < MAX_POLL_BYTES
+}
+
+impl<O> ReadQueue<O> {
+    /// Starts or queues the query. Returns false, and does neither, if its flow has too many or `read`
+    /// is a repeat.
     pub fn push_query(
         &mut self,
-        (token, replica, query): (u64, ReplicaId, Query),
+        (owner, replica, query): (O, ReplicaId, Query),
         read: Option<ReadKey>,
         weight: Weight,
-        storage: &impl Storage,
+        storage: &mut impl Storage,
         now: Duration,
     ) -> bool {
         // A read of an image counts for the clone that asks.
@@ -54,52 +82,69 @@ impl ReadQueue {
                 (Flow::Background, Weight::default(), u64::from(*max_bytes))
             }
         };
-        let is_accepted = self.queue.get_usage(flow).request_count < MAX_FLOW_QUERY_COUNT
-            && read.is_none_or(|read| self.reads.insert(read));
-        if is_accepted {
-            self.reads_by_token.extend(read.map(|read| (token, read)));
-            let cost = storage.estimate_query_cost(replica, &query);
-            let ticket = Ticket::new(flow, cost, bytes as usize, now);
-            self.queue.push(ticket, weight, (token, replica, query));
+        let is_flow_full = self.pending.len() >= MAX_FLOW_QUERY_COUNT
+            && self.queue.get_usage(flow).request_count >= MAX_FLOW_QUERY_COUNT;
+        if is_flow_full || read.is_some_and(|read| !self.reads.insert(read)) {
+            return false;
         }
-        is_accepted
+        let cost = storage.estimate_query_cost(replica, &query);
+        let mut ticket = Ticket::new(flow, cost, bytes as usize, now);
+        let item =
+            (self.pending.insert(PendingQuery { owner, read, ticket: None }), replica, query);
+        match self.queue.admit(&mut ticket, has_capacity(self.poll_bytes)) {
+            true => self.start_query(ticket, item, storage, now),
+            false => self.queue.enqueue(ticket, weight, item),
+        }
+        true
     }
 
-    pub fn start_poll(&mut self) {
-        self.poll_bytes = 0;
+    pub fn finish_poll(&mut self) {
+        self.needs_poll = std::mem::take(&mut self.poll_bytes) >= MAX_POLL_BYTES;
     }
 
     /// Returns a time in the past if queries may wait only for the next poll.
     pub fn get_deadline(&self) -> Option<Duration> {
-        (self.poll_bytes >= MAX_POLL_BYTES).then_some(Duration::ZERO)
+        self.needs_poll.then_some(Duration::ZERO)
     }
 
     pub fn start_due_queries(&mut self, storage: &mut impl Storage, now: Duration) {
-        while let Some((mut ticket, (token, replica, query))) = self
-            .queue
-            .pop(now, |priority| priority == Priority::Light || self.poll_bytes < MAX_POLL_BYTES)
-        {
-            storage.set_priority(ticket.priority);
-            storage.start_query(token, replica, query);
-            let bytes = ticket.bytes;
-            self.poll_bytes += bytes;
-            self.queue.start_request(&mut ticket, bytes, now);
-            self.running.insert(token, ticket);
+        while let Some((ticket, item)) = self.queue.pop(now, has_capacity(self.poll_bytes)) {
+            self.start_query(ticket, item, storage, now);
         }
+    }
+
+    fn start_query(
+        &mut self,
+        mut ticket: Ticket,
+        (key, replica, query): (usize, ReplicaId, Query),
+        storage: &mut impl Storage,
+        now: Duration,
+    ) {
+        storage.set_priority(ticket.priority);
+        storage.start_query(key as u64, replica, query);
         storage.set_priority(Priority::default());
+        let bytes = ticket.bytes;
+        self.poll_bytes += bytes;
+        self.queue.start_request(&mut ticket, bytes, now);
+        self.pending[key].ticket = Some(ticket);
+    }
+
+    pub fn list_owners(&self) -> impl Iterator<Item = &O> {
+        self.pending.iter().map(|(_, query)| &query.owner)
     }
 
     pub fn set_min_background_rate(&mut self, bytes_per_second: u64) {
         self.queue.set_min_background_rate(bytes_per_second);
     }
 
-    pub fn finish_query(&mut self, token: u64, now: Duration) {
-        if let Some(read) = self.reads_by_token.remove(&token) {
+    /// Returns the owner of the query that the storage has completed.
+    pub fn finish_query(&mut self, token: u64, now: Duration) -> Option<O> {
+        let PendingQuery { owner, read, ticket } = self.pending.try_remove(token as usize)?;
+        if let Some(read) = read {
             self.reads.remove(&read);
         }
-        if let Some(ticket) = self.running.remove(&token) {
-            self.queue.finish_request(ticket, now);
-        }
+        self.queue.finish_request(ticket?, now);
+        Some(owner)
     }
 }
 
@@ -108,40 +153,34 @@ mod tests {
     use super::*;
     use crate::{MemoryStorage, StorageEvent};
 
-    /// Runs one poll as a shard does, and returns the tokens of the queries that completed.
-    fn run_poll(queue: &mut ReadQueue, storage: &mut MemoryStorage) -> Vec<u64> {
-        let mut tokens = Vec::new();
-        queue.start_poll();
+    /// Runs one poll as a shard does, and returns the owners of the queries that completed.
+    fn run_poll(queue: &mut ReadQueue<u64>, storage: &mut MemoryStorage) -> Vec<u64> {
+        let mut owners = Vec::new();
         queue.start_due_queries(storage, Duration::ZERO);
         while let Some(StorageEvent::QueryCompleted { token, .. }) = storage.pop_event() {
-            tokens.push(token);
-            queue.finish_query(token, Duration::ZERO);
+            owners.extend(queue.finish_query(token, Duration::ZERO));
             queue.start_due_queries(storage, Duration::ZERO);
         }
-        tokens
+        queue.finish_poll();
+        owners
     }
 
     #[test]
     fn reads_that_complete_at_once_are_spread_over_polls_that_follow_at_once() {
         let (mut queue, mut storage) = (ReadQueue::default(), MemoryStorage::default());
         let (heavy, light) = (ReplicaId(1), ReplicaId(2));
-        let push_read = |queue: &mut ReadQueue, token, replica, block_count| {
-            let query = (token, replica, Query::Blocks(0..block_count));
-            queue.push_query(
-                query,
-                None,
-                Weight::default(),
-                &MemoryStorage::default(),
-                Duration::ZERO,
-            );
-        };
-        (1..=1000).for_each(|token| push_read(&mut queue, token, heavy, 16));
+        let push_read =
+            |queue: &mut ReadQueue<u64>, storage: &mut _, owner, replica, block_count| {
+                let query = (owner, replica, Query::Blocks(0..block_count));
+                queue.push_query(query, None, Weight::default(), storage, Duration::ZERO);
+            };
+        (1..=1000).for_each(|owner| push_read(&mut queue, &mut storage, owner, heavy, 16));
         let mut heavy_count = 0;
         while heavy_count == 0 || queue.get_deadline().is_some() {
-            push_read(&mut queue, 0, light, 1);
-            let tokens = run_poll(&mut queue, &mut storage);
-            assert!(tokens.contains(&0) && tokens.len() <= 16, "{} reads", tokens.len());
-            heavy_count += tokens.len() - 1;
+            push_read(&mut queue, &mut storage, 0, light, 1);
+            let owners = run_poll(&mut queue, &mut storage);
+            assert!(owners.contains(&0) && owners.len() <= 16, "{} reads", owners.len());
+            heavy_count += owners.len() - 1;
         }
         assert_eq!(heavy_count, 1000);
     }

@@ -3,14 +3,17 @@
 //! To the protocol, a held request is a delayed message, and a dropped one is lost.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::RangeInclusive,
     time::Duration,
 };
 
+use rustc_hash::FxHashMap;
+
 use crate::shard::{
     queues::credit_pool::{CreditPool, POOL_BYTES},
     queues::disk_queue::{DiskQueue, Flow, Ticket},
+    queues::held_entries::HeldEntries,
     repair::import::ImportChunk,
 };
 use crate::{
@@ -110,9 +113,9 @@ pub(crate) struct WriteQueue {
     unsubmitted: Vec<Ticket>,
     unsynced: VecDeque<(WalPosition, Ticket)>,
     /// The entries that are queued or staged.
-    held_entries: BTreeSet<(ReplicaId, LogIndex)>,
+    held_entries: HeldEntries,
     /// Of each replica's last entry in the last sync.
-    queue_times: BTreeMap<Flow, Duration>,
+    queue_times: FxHashMap<Flow, Duration>,
     credit_pool: CreditPool,
     replica_count: usize,
     /// When the storage last had no capacity.
@@ -121,26 +124,27 @@ pub(crate) struct WriteQueue {
 }
 
 impl WriteQueue {
-    /// Queues `work` behind all other work of `replica`, unless it is an entry that is held already.
+    /// Queues `work` behind all other work of `replica`, unless it is an entry that is held already. Returns
+    /// it as [`Self::pop_due_work`] does if it need not wait.
     pub fn push_request(
         &mut self,
         replica: ReplicaId,
         weight: Weight,
         work: Work,
-        storage: &impl Storage,
+        storage: &mut impl Storage,
         now: Duration,
-    ) {
+    ) -> Option<Work> {
         let flow = Flow::Guest(replica);
         if self.queue.get_total_bytes() >= MAX_TOTAL_BYTES && self.queue.get_usage(flow).bytes > 0 {
-            return;
+            return None;
         }
         let mut ticket = Ticket::new(flow, 0, ENTRY_OVERHEAD_BYTES, now);
         if let Work::Request {
             request: ReplicaRequest::Append { entry, commit_index, .. }, ..
         } = &work
         {
-            if !self.held_entries.insert((replica, entry.index)) {
-                return;
+            if self.held_entries.contains(replica, entry.index) {
+                return None;
             }
             let cost = storage.estimate_cost(replica, &entry.operation);
             ticket = Ticket::new(flow, cost, entry.get_credit_bytes(), now);
@@ -148,7 +152,18 @@ impl WriteQueue {
             let depth = entry.index.saturating_sub(*commit_index) as usize;
             ticket.guest_depth = (depth > 0).then_some(depth);
         }
-        self.queue.push(ticket, weight, work);
+        if self.queue.admit(&mut ticket, |priority| storage.get_capacity(priority) > 0) {
+            return self.start_work(ticket, work, storage, now);
+        }
+        self.hold_entry(flow, &work);
+        self.queue.enqueue(ticket, weight, work);
+        None
+    }
+
+    fn hold_entry(&mut self, flow: Flow, work: &Work) {
+        if let (Flow::Guest(replica), Some(index)) = (flow, work.get_entry_index()) {
+            self.held_entries.insert(replica, index);
+        }
     }
 
     pub fn push_chunk(&mut self, chunk: ReceivedChunk, now: Duration) {
@@ -177,20 +192,35 @@ impl WriteQueue {
     /// Returns work whose turn has come and that needs no staging, to be passed to `storage` at once.
     pub fn pop_due_work(&mut self, storage: &mut impl Storage, now: Duration) -> Option<Work> {
         loop {
-            let (mut ticket, work) =
+            let (ticket, work) =
                 self.queue.pop(now, |priority| storage.get_capacity(priority) > 0)?;
-            storage.set_priority(ticket.priority);
-            let is_ready = work.stage_data(storage);
-            if is_ready {
-                let bytes = ticket.bytes;
-                self.queue.start_request(&mut ticket, bytes, now);
-                if !self.staged.contains_key(&ticket.flow) {
-                    return Some(self.release_work(ticket, work));
-                }
+            if let Some(work) = self.start_work(ticket, work, storage, now) {
+                return Some(work);
             }
-            let staged = StagedWork { ticket, work, is_in_window: is_ready };
-            self.staged.entry(ticket.flow).or_default().push_back(staged);
         }
+    }
+
+    /// Returns `work`, whose turn has come, unless it has to wait for its payload or for its flow.
+    fn start_work(
+        &mut self,
+        mut ticket: Ticket,
+        work: Work,
+        storage: &mut impl Storage,
+        now: Duration,
+    ) -> Option<Work> {
+        storage.set_priority(ticket.priority);
+        let is_ready = work.stage_data(storage);
+        if is_ready {
+            let bytes = ticket.bytes;
+            self.queue.start_request(&mut ticket, bytes, now);
+            if !self.staged.contains_key(&ticket.flow) {
+                return Some(self.release_work(ticket, work));
+            }
+        }
+        self.hold_entry(ticket.flow, &work);
+        let staged = StagedWork { ticket, work, is_in_window: is_ready };
+        self.staged.entry(ticket.flow).or_default().push_back(staged);
+        None
     }
 
     /// As [`Self::pop_due_work`], for work whose staging has finished.
@@ -213,7 +243,7 @@ impl WriteQueue {
 
     fn release_work(&mut self, ticket: Ticket, work: Work) -> Work {
         if let (Flow::Guest(replica), Some(index)) = (ticket.flow, work.get_entry_index()) {
-            self.held_entries.remove(&(replica, index));
+            self.held_entries.remove(replica, index);
         }
         self.unsubmitted.push(ticket);
         work
@@ -254,15 +284,12 @@ impl WriteQueue {
 
     /// Returns the lowest and the highest index of the entries of `replica` that wait here.
     pub fn find_held_indexes(&self, replica: ReplicaId) -> Option<RangeInclusive<LogIndex>> {
-        let mut entries = self.held_entries.range((replica, 0)..=(replica, LogIndex::MAX));
-        let first_index = entries.next()?.1;
-        Some(first_index..=entries.next_back().map_or(first_index, |(_, index)| *index))
+        self.held_entries.find_indexes(replica)
     }
 
     /// Drops the entries of `replica` through `last_index`.
     pub fn drop_entries(&mut self, replica: ReplicaId, last_index: LogIndex) {
-        let held = self.held_entries.extract_if((replica, 0)..=(replica, last_index), |_| true);
-        if held.count() > 0 {
+        if self.held_entries.remove_through(replica, last_index) {
             let is_dropped =
                 |work: &Work| work.get_entry_index().is_some_and(|it| it <= last_index);
             self.queue.drop_requests(Flow::Guest(replica), is_dropped);
@@ -272,6 +299,7 @@ impl WriteQueue {
     /// Follows the end of the epoch of `replica`, or of the replica.
     pub fn release_replica(&mut self, replica: ReplicaId) {
         self.drop_entries(replica, LogIndex::MAX);
+        self.held_entries.remove_replica(replica);
         self.credit_pool.release_credit(replica);
     }
 

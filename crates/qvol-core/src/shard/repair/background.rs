@@ -119,7 +119,7 @@ impl<S: Storage> ReplicaSet<S> {
         }
         let is_scan =
             |owner: &&QueryOwner| matches!(owner, QueryOwner::Peer { scan_bytes: Some(_), .. });
-        let running_count = self.disk.queries.values().filter(is_scan).count();
+        let running_count = self.disk.reads.list_owners().filter(is_scan).count();
         for _ in 0..concurrency.saturating_sub(running_count) {
             let QueuedScans { from, address, rank, requests, .. } = self.scans.first_mut()?;
             let available_at = self.throttle.get_available_time(Direction::Outbound);

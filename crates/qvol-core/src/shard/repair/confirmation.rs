@@ -171,7 +171,7 @@ impl Confirmer {
         if self.running.is_some() || !std::mem::take(&mut self.may_have_work) {
             return;
         }
-        let mut candidates = Vec::from_iter(replicas.values_mut().filter(|replica| {
+        let mut candidates = Vec::from_iter(replicas.select_mut(|replica| {
             !replica.record.unconfirmed_blocks.is_empty() && replica.has_controller(now)
         }));
         if candidates.is_empty() {

@@ -114,7 +114,10 @@ impl Cohorts {
 }
 
 fn list_occupied_cohorts(replicas: &Replicas) -> BTreeSet<CohortId> {
-    replicas.values().map(|replica| replica.record.cohort).collect()
+    // `collect` would sort one item for each replica, although they share a few cohorts.
+    let mut cohorts = BTreeSet::new();
+    cohorts.extend(replicas.values().map(|replica| replica.record.cohort));
+    cohorts
 }
 
 impl<S: Storage> Disk<S> {

@@ -76,7 +76,8 @@ fn sector_writes_that_wait_for_one_block_share_an_entry() {
         let client = cluster.attach_writer(E);
         let acks = cluster.intercept(Action::Hold, ANY, &[E], match_reply!(Ack { .. }));
         let whole = cluster.start_write(client, X);
-        cluster.wait_for_match(acks);
+        // One may be the third acknowledgement of the previous write, and precede the entry of `whole`.
+        cluster.run_until(TIMEOUT, |world| world.get_matches(acks).len() >= 2);
         let sectors = [1..2, 4..7, 5..6];
         let writes = sectors.clone().map(|sectors| cluster.submit(client, Access::Write, sectors));
         cluster.check_blocked(whole, from_millis(10));

@@ -125,6 +125,7 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
         space: Space::new(wal.get_capacity(), group_count, region_count),
         inventory: layout.inventory,
         leaks: <_>::default(),
+        fragments: <_>::default(),
         tail_addresses,
         moves_hot_blocks: options.moves_hot_blocks,
         unwritten_addresses: RangeSet::new(),

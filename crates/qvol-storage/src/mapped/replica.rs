@@ -63,6 +63,8 @@ pub struct Replica {
     pub salvaged_number: Option<u32>,
     /// The end of the last extent that a large write got.
     pub extent_hint: Option<Address>,
+    /// The blocks of the last large writes that were adjacent.
+    pub write_stream: Range<u64>,
     /// The end of the last large read.
     pub read_end_block: u64,
 }

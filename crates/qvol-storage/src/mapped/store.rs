@@ -11,6 +11,7 @@ use super::{
     allocator::{Allocator, group::StoredPage},
     archive::Archive,
     extensions::Extensions,
+    fragments::Fragments,
     leaks::LeakCollector,
     map::{Map, MissingPage, PageLoss, Subtree},
     purpose::Requests,
@@ -72,6 +73,7 @@ pub struct Store {
     pub space: Space,
     pub inventory: Inventory,
     pub leaks: LeakCollector,
+    pub fragments: Fragments,
     /// Held for the payloads that the last checkpoint has spilled.
     pub tail_addresses: Vec<Range<Address>>,
     /// See [`crate::EngineOptions::moves_hot_blocks`].

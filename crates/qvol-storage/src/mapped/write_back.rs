@@ -114,7 +114,7 @@ impl WriteBack {
 
     /// Works until `max_queued_count` requests are queued, or for a bounded time.
     pub fn advance(&mut self, store: &mut Store, max_queued_count: usize) {
-        let Store { state, archive, map, allocator, .. } = store;
+        let Store { state, archive, map, allocator, fragments, .. } = store;
         let get_tree = |id| state.replicas.get(&id).unwrap_or(archive.get_replica());
         let (mut cost, mut waiting_count) = (0, 0);
         while cost < MAX_CALL_COST
@@ -135,8 +135,16 @@ impl WriteBack {
                 layered.as_ref().map_or(1, |it| it.get_tree().layers.get_first_visible_version());
             // The WAL cannot repeat a write of the archive.
             let may_overwrite = *id != ARCHIVE_ID;
-            let mut writer =
-                Writer { changes: &mut self.changes, map, allocator, may_overwrite, lost_version };
+            let is_flat = get_tree(*id).get_layers().is_flat();
+            let fragments = (may_overwrite && is_flat).then_some(&mut *fragments);
+            let mut writer = Writer {
+                changes: &mut self.changes,
+                map,
+                allocator,
+                fragments,
+                may_overwrite,
+                lost_version,
+            };
             let mut delta = Delta { overlays: &overlays, layered: layered.as_mut() };
             match update.advance(&mut delta, &mut writer) {
                 Step::Advanced(change_count) => {

@@ -8,6 +8,7 @@ mod file_systems;
 mod files;
 mod filtered_disk;
 mod format;
+mod fragmentation;
 mod harness;
 mod import;
 mod io_errors;

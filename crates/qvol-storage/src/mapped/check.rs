@@ -101,7 +101,8 @@ impl SpaceUsage {
         // The blocks, the highest version and the count of data blocks of each entry.
         let mut entries = Vec::new();
         match Node::decode(root.level, &bytes) {
-            Node::Leaf(runs) => {
+            Node::Leaf(leaf) => {
+                let runs = Vec::from_iter(leaf.decode_runs());
                 for run in &runs {
                     entries.push((run.blocks.clone(), run.version, run.get_data_block_count()));
                 }
@@ -208,7 +209,7 @@ pub fn locate_block(
     block: u64,
     cut: qvol_core::LogIndex,
 ) -> BlockLocations {
-    use super::map::page::{decode_runs, find_pointer};
+    use super::map::{leaf::decode_runs, page::find_pointer};
     let locate = |address| {
         let (file, index) = FileId::locate_address(address);
         (file, index * qvol_core::BLOCK_BYTES)

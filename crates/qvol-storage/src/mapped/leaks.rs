@@ -15,7 +15,8 @@ use super::{
     },
     map::{
         Map, MissingPage, Subtree,
-        page::{PageId, decode_leaf, find_pointer},
+        leaf::Leaf,
+        page::{PageId, find_pointer},
     },
     placer::Placer,
     query::Queries,
@@ -76,8 +77,9 @@ impl Pass {
             let bytes = map.get_page(subtree.replica, id).ok_or(page)?;
             self.set_marks(id.get_addresses(), true);
             if subtree.level == 0 {
-                let addresses = decode_leaf(bytes).filter_map(|it| it.get_addresses());
-                addresses.for_each(|addresses| self.set_marks(addresses, true));
+                for (blocks, address) in Leaf::from_page(bytes).list_extents() {
+                    self.set_marks(address..address + (blocks.end - blocks.start), true);
+                }
                 break;
             }
             let (child, next_block) = find_pointer(bytes, block);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use qvol_core::MAX_ENTRY_BLOCKS;
 
-use super::{Subtree, update::Transaction};
+use super::{Subtree, leaf::Leaf, update::Transaction};
 use crate::{
     mapped::{
         overlay::Overlay,
@@ -188,9 +188,9 @@ impl<'a> Delta<'a> {
     /// how many changes that finished.
     pub fn merge_runs(
         &mut self,
-        old_runs: Vec<Run>,
+        old_runs: &Leaf,
         blocks: Range<u64>,
-        output: &mut Vec<Run>,
+        output: &mut Leaf,
         transaction: &mut impl Transaction,
     ) -> usize {
         let mut finished_count = 0;
@@ -199,13 +199,14 @@ impl<'a> Delta<'a> {
             run.slice(&blocks)
         });
         let Some(update) = &mut self.layered else {
-            merge_runs_with(old_runs, changes, output, |run, replaced, output| {
+            output.append_merged(old_runs, changes, |run, replaced, output| {
                 transaction.store_run(run, replaced, output);
             });
             return finished_count;
         };
         let TreeLayers { layers, block_counts, .. } = &mut update.tree;
         block_counts.resize(layers.get_layer_count(), 0);
+        let old_runs = Vec::from_iter(old_runs.decode_runs());
         for run in &old_runs {
             let count = &mut block_counts[layers.locate_version(run.version)];
             *count = count.saturating_sub(run.get_data_block_count());
@@ -223,12 +224,13 @@ impl<'a> Delta<'a> {
                 transaction.store_run(run, replaced, output);
             });
         }
-        let start = output.len();
+        let mut merged = Vec::new();
         for (layer, runs) in old_groups {
             block_counts[layer] += runs.iter().map(Run::get_data_block_count).sum::<u64>();
-            output.extend(runs);
+            merged.extend(runs);
         }
-        sort_runs(&mut output[start..]);
+        sort_runs(&mut merged);
+        merged.iter().for_each(|run| output.push_run(run));
         finished_count
     }
 }

@@ -92,6 +92,13 @@ impl FrameBuilder {
         self.encoded_mutations.len() - old_length
     }
 
+    /// Keeps the memory for the next frame.
+    pub fn clear(&mut self) {
+        self.encoded_mutations.clear();
+        self.placements.clear();
+        self.payloads.clear();
+    }
+
     /// Keeps the last payload out of the frame for good, because it is durable at its placement.
     pub fn release_last_payload(&mut self) {
         self.payloads.last_mut().map(std::mem::take);

@@ -33,14 +33,14 @@ impl ReplicaLog {
 
     /// Whether committing through `commit_index` moves an entry into the blocks.
     pub fn has_committable_entry(&self, commit_index: LogIndex) -> bool {
-        self.tail.range(..=commit_index.max(self.progress.commit_index)).next().is_some()
+        let commit_index = commit_index.max(self.progress.commit_index);
+        self.tail.first_key_value().is_some_and(|(index, _)| *index <= commit_index)
     }
 
     fn pop_committed_change(&mut self) -> Option<Change> {
         let entry = self.tail.first_entry().filter(|e| *e.key() <= self.progress.commit_index)?;
         let (epoch, change) = entry.remove();
         self.last_committed_entry = self.last_committed_entry.max(Some((epoch, change.version)));
-        self.progress.insert_applied(change.version..change.version.saturating_add(1));
         Some(change)
     }
 }
@@ -49,7 +49,7 @@ impl ReplicaLog {
 pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
     fn new(id: ReplicaId) -> Self;
     /// Applies a committed entry or a repair to the blocks.
-    fn insert_change(&mut self, change: &Change, generation: Generation, position: WalPosition);
+    fn insert_change(&mut self, change: Change, generation: Generation);
     fn set_layers(&mut self, layers: Layers, generation: Generation);
     /// Of the changes that are not written back.
     fn get_oldest_generation(&self) -> Option<Generation>;
@@ -64,14 +64,13 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
         &mut self,
         mutation: ReplicaMutation,
         generation: Generation,
-        position: WalPosition,
         mut report_bypass: impl FnMut(Range<u64>),
     ) {
-        let mut insert_change = |replica: &mut Self, change: &Change| {
-            replica.insert_change(change, generation, position);
+        let mut insert_change = |replica: &mut Self, change: Change| {
             if change.get_placement().is_some() {
                 report_bypass(change.get_blocks());
             }
+            replica.insert_change(change, generation);
         };
         match mutation {
             // `State` handles these.
@@ -93,12 +92,19 @@ pub trait ReplicaState: DerefMut<Target = ReplicaLog> {
             ReplicaMutation::DropEntry(index) => _ = self.tail.remove(&index),
             ReplicaMutation::Commit(index) => {
                 self.progress.commit_index = self.progress.commit_index.max(index);
+                let mut indexes = 0..0;
                 while let Some(change) = self.pop_committed_change() {
-                    insert_change(self, &change);
+                    if indexes.end != change.version {
+                        self.progress.insert_applied(indexes.clone());
+                        indexes.start = change.version;
+                    }
+                    indexes.end = change.version.saturating_add(1);
+                    insert_change(self, change);
                 }
+                self.progress.insert_applied(indexes);
             }
             ReplicaMutation::Repair(change) => {
-                insert_change(self, &change);
+                insert_change(self, change);
             }
             ReplicaMutation::MarkComplete(index) => {
                 self.progress.insert_applied(1..index.saturating_add(1));

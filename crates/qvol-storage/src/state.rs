@@ -91,8 +91,7 @@ impl<R: ReplicaState> State<R> {
                     replica.deletion_position = Some(position);
                     self.deletions.push_back((position, id));
                 }
-                replica
-                    .apply(mutation, self.generation, position, |blocks| report_bypass(id, blocks));
+                replica.apply(mutation, self.generation, |blocks| report_bypass(id, blocks));
             }
         }
     }

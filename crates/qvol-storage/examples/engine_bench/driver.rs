@@ -12,10 +12,7 @@ use qvol_core::{
     Operation, Priority, Query, QueryResult, ReplicaId, Storage, StorageEvent, WalPosition,
 };
 use qvol_storage::{Backend, EngineOptions, FileDisk, FileDiskOptions, MappedEngine};
-use rustix::{
-    event::{PollFd, PollFlags, Timespec, poll},
-    time::{ClockId, clock_gettime},
-};
+use rustix::time::{ClockId, clock_gettime};
 use slab::Slab;
 
 use crate::Arguments;
@@ -373,8 +370,7 @@ impl<'a> Driver<'a> {
             .filter(|_| self.engine.get_capacity(Priority::Light) > 0)
             .map(|time| time.saturating_duration_since(Instant::now()));
         let delay = light_delay.unwrap_or(Duration::from_millis(50));
-        let timeout = Timespec::try_from(delay).expect("the delay is short");
-        _ = poll(&mut [PollFd::new(self.engine.get_disk(), PollFlags::IN)], Some(&timeout));
+        self.engine.get_disk().wait_for_signal(delay);
         let now = self.start_time.elapsed();
         self.time_call(|engine| engine.complete(now));
         self.handle_results();

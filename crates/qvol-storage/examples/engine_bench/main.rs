@@ -1,6 +1,5 @@
 //! Runs the same load on several engines that share a disk, as the replicas of a volume would.
 //! Afterwards each engine is reopened without a shutdown, and its data is verified.
-//! The CPU time is the whole machine's, so nothing else may run.
 //!
 //! `cargo run --release -p qvol-storage --example engine_bench -- DIRECTORY`
 
@@ -10,6 +9,7 @@ use std::{path::PathBuf, sync::Barrier, thread, time::Duration};
 
 use clap::Parser;
 use hdrhistogram::Histogram;
+use rustix::time::{ClockId, clock_gettime};
 
 use self::driver::Driver;
 
@@ -88,13 +88,9 @@ struct Arguments {
     seconds: f64,
 }
 
-/// Returns the busy time of all CPUs, which includes interrupts and kernel threads.
-fn get_machine_cpu_time() -> Duration {
-    let text = std::fs::read_to_string("/proc/stat").expect("cannot read /proc/stat");
-    let ticks: Vec<u64> =
-        text.split_whitespace().skip(1).map_while(|word| word.parse().ok()).collect();
-    // User, nice, system, interrupt and soft interrupt time, in units of 10 ms.
-    Duration::from_millis(10 * [0, 1, 2, 5, 6].map(|index| ticks[index]).iter().sum::<u64>())
+/// Includes the kernel's workers of io_uring, but no interrupts.
+fn get_process_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("the time is positive")
 }
 
 fn main() {
@@ -109,9 +105,9 @@ fn main() {
         if arguments.release {
             driver.release_snapshots();
         }
-        let start_cpu_time = get_machine_cpu_time();
+        let start_cpu_time = get_process_cpu_time();
         let latencies = driver.run_load(Duration::from_secs_f64(arguments.seconds));
-        let cpu_time = get_machine_cpu_time() - start_cpu_time;
+        let cpu_time = get_process_cpu_time() - start_cpu_time;
         barrier.wait();
         let restart_time = driver.restart_and_verify(directory.path());
         (latencies, cpu_time, restart_time)

@@ -20,7 +20,7 @@ use super::{
     files::{Files, MAX_IOVEC_COUNT, OpenFile},
     workers::Workers,
 };
-use crate::{DiskResult, Request, Response};
+use crate::{DiskResult, FileId, Request, Response};
 
 const SUBMISSION_QUEUE_LENGTH: u32 = 128;
 /// Also the most requests in flight, so the completion queue cannot overflow.
@@ -42,6 +42,8 @@ struct Operation {
 pub struct Ring {
     ring: IoUring,
     operations: Slab<Operation>,
+    /// Those that were used. They stay open, so a request for one needs no lock.
+    mapped_files: Vec<(FileId, Arc<OpenFile>)>,
     /// Keeps the directory locked while an operation may run.
     files: Arc<Files>,
 }
@@ -58,17 +60,17 @@ impl Ring {
         // A ring outlives a killed process until its writes finish. Holding the lock that long
         // keeps those writes from landing after the next process has read the files.
         ring.submitter().register_files(&[files.directory.handle.as_raw_fd()])?;
-        Ok(Self { ring, operations: Slab::new(), files })
+        Ok(Self { ring, operations: Slab::new(), mapped_files: Vec::new(), files })
     }
 
     /// Queues `request`, or returns it if a worker thread has to run it.
-    pub fn start(&mut self, tag: usize, request: Request, files: &Files) -> Option<Request> {
+    pub fn start(&mut self, tag: usize, request: Request) -> Option<Request> {
         if self.ring.submission().is_full() {
             self.submit();
         }
         let file = match &request {
             Request::Read { file, .. } | Request::Write { file, .. } | Request::Sync { file } => {
-                files.get_open_file(*file)
+                self.get_open_file(*file)
             }
             _ => None,
         };
@@ -92,6 +94,15 @@ impl Ring {
             }
         }
         Some(operation.request)
+    }
+
+    fn get_open_file(&mut self, file: FileId) -> Option<Arc<OpenFile>> {
+        if let Some((_, open_file)) = self.mapped_files.iter().find(|(id, _)| *id == file) {
+            return Some(open_file.clone());
+        }
+        let open_file = self.files.get_open_file(file)?;
+        self.mapped_files.extend(file.is_mapped().then(|| (file, open_file.clone())));
+        Some(open_file)
     }
 
     pub fn submit(&mut self) {

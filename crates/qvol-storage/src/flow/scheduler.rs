@@ -1,6 +1,6 @@
 //! Decides when each request of an engine reaches the device.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use qvol_core::{Priority, REQUEST_COST, Weight, flow::Scheduler};
 
@@ -113,8 +113,8 @@ pub struct IoScheduler<D> {
     window: Window,
     sync_barrier: SyncBarrier,
     in_flight_cost: u64,
-    /// The start time and tag of each light or log request in flight.
-    urgent_requests: BTreeSet<(Duration, usize)>,
+    /// The start time and tag of each light or log request in flight, oldest first.
+    urgent_requests: VecDeque<(Duration, usize)>,
     light_request_count: usize,
     /// A light request has completed since the last submission. The window is then refilled even if
     /// another one runs, so that light requests cannot starve the others.
@@ -138,7 +138,7 @@ impl<D: Disk> IoScheduler<D> {
             queue: Scheduler::default(),
             window: Window::default(),
             in_flight_cost: 0,
-            urgent_requests: BTreeSet::new(),
+            urgent_requests: VecDeque::new(),
             light_request_count: 0,
             has_turn: false,
             quiet_time: Duration::ZERO,
@@ -229,7 +229,7 @@ impl<D: Disk> IoScheduler<D> {
         self.now = now;
         self.disk.poll(now);
         // This shows congestion long before a completion does, by when writers could fill the WAL.
-        let oldest = self.urgent_requests.first();
+        let oldest = self.urgent_requests.front();
         if oldest.is_some_and(|(start_time, _)| now >= *start_time + MAX_LATENCY) {
             self.window.record_stall();
         }
@@ -266,8 +266,8 @@ impl<D: Disk> IoScheduler<D> {
             if request.uses_window() {
                 self.in_flight_cost -= request.cost;
                 self.quiet_time = self.now + MAX_LATENCY;
-            } else {
-                self.urgent_requests.remove(&(request.start_time, tag));
+            } else if let Some(index) = self.urgent_requests.iter().position(|it| it.1 == tag) {
+                self.urgent_requests.remove(index);
             }
             if request.class == IoClass::Staged {
                 self.window.record_staging_latency(latency, request.cost);
@@ -309,7 +309,7 @@ impl<D: Disk> IoScheduler<D> {
         if tracked.uses_window() {
             self.in_flight_cost += tracked.cost;
         } else if tracked.is_transfer() {
-            self.urgent_requests.insert((self.now, tag));
+            self.urgent_requests.push_back((self.now, tag));
             if tracked.class == IoClass::Light {
                 self.light_request_count += 1;
                 self.light_end_time = self.now + ACTIVITY_TIMEOUT;

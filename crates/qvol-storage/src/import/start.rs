@@ -55,7 +55,7 @@ pub fn load_sparse_payloads(
                     load(&mut payload, address)?;
                 }
                 let content = ChangeContent::Data(payload);
-                overlay.insert_change(&Change { first_block: blocks.start, version, content });
+                overlay.insert_change(Change { first_block: blocks.start, version, content });
             }
         }
     }

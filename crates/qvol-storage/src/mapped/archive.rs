@@ -144,7 +144,7 @@ impl Archive {
             let runs =
                 [discard].into_iter().chain(writes.into_iter().filter(|_| !tombstones.is_empty()));
             split_repairs(runs.collect())
-                .for_each(|change| self.replica.insert_change(&change, generation, 0));
+                .for_each(|change| self.replica.insert_change(change, generation));
             if !tombstones.is_empty() {
                 total_count += 2 * block_count;
             }
@@ -176,7 +176,7 @@ impl Archive {
                 .pop()
                 .map(|bytes| Node::decode(subtree.level, &bytes))
             {
-                Some(Node::Leaf(more)) => runs.extend(more),
+                Some(Node::Leaf(more)) => runs.extend(more.decode_runs()),
                 Some(Node::Interior(children)) => {
                     subtrees
                         .extend(children.into_iter().rev().map(|child| subtree.get_child(child)));

@@ -6,7 +6,7 @@
 //! No step of that needs room in the WAL, so a full WAL always drains.
 
 use std::{
-    collections::{BTreeMap, VecDeque, btree_map},
+    collections::{BTreeMap, VecDeque},
     mem,
     ops::Range,
     time::Duration,
@@ -81,7 +81,7 @@ enum Stage {
 /// What ends with a checkpoint. Freeing all of it at once would take several milliseconds.
 #[derive(Default)]
 struct PendingFrees {
-    overlays: Vec<btree_map::IntoValues<u64, Run>>,
+    overlays: Vec<slab::IntoIter<Run>>,
     pages: Vec<(ReplicaId, PageId)>,
     holds: Vec<Range<Address>>,
 }

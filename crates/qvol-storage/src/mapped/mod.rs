@@ -22,6 +22,7 @@ mod recovery;
 pub(crate) mod replica;
 mod rewriter;
 pub(crate) mod run;
+mod run_index;
 mod scan;
 mod space;
 mod staging;

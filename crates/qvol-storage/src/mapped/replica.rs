@@ -5,7 +5,7 @@ use std::{
     ops::{Deref, DerefMut, Range},
 };
 
-use qvol_core::{BLOCK_BYTES, Layers, LogIndex, ReplicaId, WalPosition};
+use qvol_core::{BLOCK_BYTES, Layers, LogIndex, ReplicaId};
 use rangemap::RangeSet;
 
 use super::{
@@ -88,7 +88,7 @@ impl ReplicaState for Replica {
         Self { root: Subtree { replica, ..Subtree::default() }, ..Self::default() }
     }
 
-    fn insert_change(&mut self, change: &Change, generation: Generation, _: WalPosition) {
+    fn insert_change(&mut self, change: Change, generation: Generation) {
         let Some(layer) = self.layers.find_layer(change.version) else { return };
         let is_open =
             |it: &LayerOverlay| it.generation == generation && it.open_layer == Some(layer);
@@ -97,12 +97,13 @@ impl ReplicaState for Replica {
             self.overlays.push(LayerOverlay { generation, open_layer: Some(layer), overlay });
             self.overlays.len() - 1
         });
-        let overlay = &mut self.overlays[index].overlay;
-        overlay.insert_change(assign_sparse_address(change).as_ref().unwrap_or(change));
         // The source is in the first layer.
         if layer == 0 {
-            SparseSource::apply_change(&mut self.source, change);
+            SparseSource::apply_change(&mut self.source, &change);
         }
+        self.overlays[index]
+            .overlay
+            .insert_change(assign_sparse_address(&change).unwrap_or(change));
     }
 
     fn set_layers(&mut self, layers: Layers, generation: Generation) {

@@ -11,7 +11,7 @@ use qvol_core::{BLOCK_SIZE, BlockContent, BlockRun, Priority, Query, QueryResult
 use super::{
     fragments::find_fragmented_blocks, placer::Placer, query::Queries, store::Store, view::View,
 };
-use crate::flow::StagingKey;
+use crate::{flow::StagingKey, replica_log::Generation};
 
 /// Bounds the time of one call.
 const MAX_CHECKED_CHUNK_COUNT: usize = 16;
@@ -35,6 +35,8 @@ pub struct Rewriter {
     replica: Option<ReplicaId>,
     start_time: Duration,
     resume_time: Duration,
+    /// The last generation that holds an extent of it, until its checkpoint.
+    holding_generation: Option<Generation>,
 }
 
 /// Other layers would keep their blocks in the old regions, and an import moves its blocks anyway.
@@ -46,6 +48,17 @@ pub fn can_rewrite(store: &Store, id: ReplicaId) -> bool {
 impl Rewriter {
     pub fn is_idle(&self) -> bool {
         matches!(self.stage, Stage::Idle)
+    }
+
+    /// Whether it holds an extent that it may never log.
+    pub fn has_hold(&self) -> bool {
+        self.holding_generation.is_some()
+    }
+
+    pub fn record_checkpoint(&mut self, generation: Generation) {
+        if !matches!(self.stage, Stage::Staging(..)) {
+            self.holding_generation.take_if(|holding| *holding <= generation);
+        }
     }
 
     pub fn get_resume_time(&self) -> Duration {
@@ -114,17 +127,21 @@ impl Rewriter {
                     let key = StagingKey::new(id, runs[0].first_block, &bytes);
                     placer.stage_payload(store, key, bytes, Priority::Background);
                     self.stage = Stage::Staging(key, runs);
+                    self.holding_generation = Some(store.state.generation);
                     return None;
                 }
             }
             Stage::Staging(key, _) if placer.get_stager().is_durable(*key) == Some(false) => {
                 return None;
             }
-            Stage::Staging(..) => {}
+            Stage::Staging(..) => self.holding_generation = Some(store.state.generation),
         }
         let factor = if has_light_guest { LIGHT_PAUSE_FACTOR } else { 1 };
         self.pause_until(now + (now - self.start_time) * factor);
         let Stage::Staging(key, runs) = mem::take(&mut self.stage) else { return None };
+        if replica.is_none() {
+            placer.drop_staged_payload(key);
+        }
         placer.get_stager().is_durable(key).and(replica).map(|id| (id, runs))
     }
 }

@@ -172,9 +172,13 @@ pub struct Wal {
     /// Closed batches from `durable_sequence` on.
     queue: VecDeque<Batch>,
     open_batch: Batch,
+    /// An empty one that has the memory of an earlier batch.
+    spare_batch: Batch,
     position: WalPosition,
     requested_position: WalPosition,
     previous_replicas: Vec<ReplicaId>,
+    /// Of the batches that are not durable.
+    unsynced_weight: u64,
     /// Reused for each frame.
     metadata: Vec<u8>,
     /// The weight of all mutations and batch headers since the engine was opened.
@@ -192,9 +196,11 @@ impl Wal {
             durable_position: checkpointed.position,
             queue: VecDeque::new(),
             open_batch: Batch::default(),
+            spare_batch: Batch::default(),
             position: checkpointed.position,
             requested_position: 0,
             previous_replicas: Vec::new(),
+            unsynced_weight: 0,
             metadata: Vec::new(),
             appended_weight: 0,
         }
@@ -283,6 +289,7 @@ impl Wal {
         self.position += 1;
         batch.position = self.position;
         batch.weight += weight;
+        self.unsynced_weight += weight;
         self.appended_weight += weight;
         if batch.weight >= self.get_full_batch_weight() {
             self.close_batch();
@@ -311,7 +318,7 @@ impl Wal {
     }
 
     pub fn get_unsynced_weight(&self) -> u64 {
-        self.queue.iter().chain([&self.open_batch]).map(|batch| batch.weight).sum()
+        self.unsynced_weight
     }
 
     /// Whether the next batch did not fit in the ring at the last [`Self::start_writes`].
@@ -327,7 +334,7 @@ impl Wal {
     /// Ends the open batch. Returns the sequence and position that cover every mutation so far.
     pub fn close_batch(&mut self) -> (u64, WalPosition) {
         if self.open_batch.weight > 0 {
-            let mut batch = mem::take(&mut self.open_batch);
+            let mut batch = mem::replace(&mut self.open_batch, mem::take(&mut self.spare_batch));
             batch.replicas.sort_unstable();
             batch.replicas.dedup();
             self.queue.push_back(batch);
@@ -444,7 +451,12 @@ impl Wal {
         self.queue[(sequence - self.durable_sequence) as usize].stage = Stage::Durable;
         while let Some(batch) = self.queue.pop_front_if(|batch| batch.stage == Stage::Durable) {
             self.durable_sequence += 1;
+            self.unsynced_weight -= batch.weight;
             self.durable_position = batch.position;
+            let Batch { mut builder, mut replicas, .. } = batch;
+            builder.clear();
+            replicas.clear();
+            self.spare_batch = Batch { builder, replicas, ..Batch::default() };
         }
     }
 

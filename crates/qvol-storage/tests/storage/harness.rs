@@ -14,7 +14,6 @@ use qvol_storage::{
     Disk, EngineOptions, FileDisk, FileId, MappedEngine, SimulatedDisk, SimulatedDiskOptions,
     SpaceReport,
 };
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 pub const FIRST: ReplicaId = ReplicaId(1);
 pub const SECOND: ReplicaId = ReplicaId(2);
@@ -41,8 +40,7 @@ impl TestDisk for SimulatedDisk {
 impl TestDisk for FileDisk {
     /// Time is virtual here too, so that the engine's timeouts do not slow the tests.
     fn wait(&self, now: Duration) -> Duration {
-        let timeout = Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
-        let is_readable = poll(&mut [PollFd::new(self, PollFlags::IN)], Some(&timeout)) == Ok(1);
+        let is_readable = self.wait_for_signal(Duration::from_millis(1));
         now + if is_readable { Duration::from_millis(1) } else { TICK }
     }
 }

@@ -27,6 +27,8 @@ pub struct OpenGeneration {
     /// The times of its first and last change of blocks.
     change_times: Option<(Duration, Duration)>,
     discarded_block_count: u64,
+    /// Of the writes that were too small for an extent.
+    small_block_count: u64,
 }
 
 impl OpenGeneration {
@@ -39,6 +41,20 @@ impl OpenGeneration {
         self.change_times.get_or_insert((now, now)).1 = now;
         self.discarded_block_count =
             self.discarded_block_count.saturating_add(discarded_block_count);
+    }
+
+    pub fn record_small_write(&mut self, block_count: u64) {
+        self.small_block_count += block_count;
+    }
+
+    /// Whether it is full, and its small writes came at `min_rate` blocks a second or more.
+    pub fn is_burst(&self, wal: &Wal, min_rate: u64) -> bool {
+        let duration = self.change_times.map_or(Duration::ZERO, |(first, last)| last - first);
+        let min_count = duration.as_secs_f64() * min_rate as f64;
+        min_rate == 0
+            || (min_rate < u64::MAX
+                && self.is_full(wal)
+                && self.small_block_count as f64 > min_count)
     }
 
     /// Whether it becomes due even if nothing more is written.

@@ -13,10 +13,10 @@ pub struct EngineOptions {
     pub block_cache_bytes: u64,
     /// Writes of at least this many blocks bypass the WAL if they can, and so are written once.
     pub min_extent_blocks: u64,
-    /// Writes blocks that are often overwritten to new, adjacent addresses. Uniform
-    /// overwrites of small volumes gain 30%. It is off because reading them in order is then 2.5 times
-    /// slower; turn it on if no guest does that. See `journal/mapped-layout.md`.
-    pub moves_hot_blocks: bool,
+    /// From this many blocks of small writes a second on, dense overwrites go to new, adjacent addresses,
+    /// and are rewritten in order later. `u64::MAX` keeps all in place, and 0 appends all that are dense.
+    /// See `journal/appended-overwrites.md`.
+    pub min_append_rate: u64,
 }
 
 impl Default for EngineOptions {
@@ -26,7 +26,7 @@ impl Default for EngineOptions {
             table_cache_bytes: 128 << 20,
             block_cache_bytes: 256 << 20,
             min_extent_blocks: 16,
-            moves_hot_blocks: false,
+            min_append_rate: 12_000,
         }
     }
 }
@@ -39,7 +39,7 @@ impl EngineOptions {
             table_cache_bytes: 0,
             block_cache_bytes: 64 << 10,
             min_extent_blocks: 8,
-            moves_hot_blocks: false,
+            min_append_rate: 12_000,
         }
     }
 }

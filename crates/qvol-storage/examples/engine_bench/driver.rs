@@ -67,7 +67,7 @@ fn open_engine(path: &Path, arguments: &Arguments) -> MappedEngine<FileDisk> {
     if arguments.no_bypass {
         options.min_extent_blocks = u64::MAX;
     }
-    options.moves_hot_blocks = arguments.move_hot_blocks;
+    options.min_append_rate = arguments.min_append_rate;
     options.table_cache_bytes = arguments.table_cache_mib << 20;
     disk.and_then(|disk| MappedEngine::open(disk, options))
         .unwrap_or_else(|error| panic!("{error}"))
@@ -148,6 +148,31 @@ impl<'a> Driver<'a> {
             }
         }
         self.latencies.clone()
+    }
+
+    /// Returns how long that took.
+    pub fn finish_writes(&mut self, waits_for_rewriting: bool) -> Duration {
+        let start_time = Instant::now();
+        self.next_light_time = None;
+        self.wait_for_checkpoint();
+        while waits_for_rewriting && self.engine.has_fragments() {
+            self.run_iteration();
+        }
+        self.wait_for_checkpoint();
+        start_time.elapsed()
+    }
+
+    /// Returns MiB a second.
+    pub fn measure_sequential_reads(&mut self) -> f64 {
+        let (start_time, Arguments { volumes, volume_mib, .. }) = (Instant::now(), self.arguments);
+        for volume in 0..*volumes {
+            for block in (0..volume_mib * 256).step_by(MAX_ENTRY_BLOCKS as usize) {
+                self.start_read(volume, block, MAX_ENTRY_BLOCKS);
+                self.wait_for_depth(15);
+            }
+        }
+        self.wait_for_depth(0);
+        (volumes * volume_mib) as f64 / start_time.elapsed().as_secs_f64()
     }
 
     pub fn release_snapshots(&mut self) {

@@ -27,8 +27,12 @@ struct Arguments {
     wal_mib: u64,
     #[arg(long, default_value_t = 128)]
     table_cache_mib: u64,
+    /// See `EngineOptions`.
+    #[arg(long, default_value_t = qvol_storage::EngineOptions::default().min_append_rate)]
+    min_append_rate: u64,
+    /// Afterwards, read all volumes in order: at once, and again when nothing is left to rewrite.
     #[arg(long)]
-    move_hot_blocks: bool,
+    read_back: bool,
     /// Requests in flight on each engine.
     #[arg(long, default_value_t = 256)]
     depth: usize,
@@ -109,6 +113,14 @@ fn main() {
         let latencies = driver.run_load(Duration::from_secs_f64(arguments.seconds));
         let cpu_time = get_process_cpu_time() - start_cpu_time;
         barrier.wait();
+        for waits in [false, true].into_iter().filter(|_| arguments.read_back) {
+            let wait_time = driver.finish_writes(waits);
+            barrier.wait();
+            let rate = driver.measure_sequential_reads();
+            if barrier.wait().is_leader() {
+                println!("sequential reads after {wait_time:.1?}: {rate:.0} MiB/s for each engine");
+            }
+        }
         let restart_time = driver.restart_and_verify(directory.path());
         (latencies, cpu_time, restart_time)
     };

@@ -127,7 +127,6 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
         leaks: <_>::default(),
         fragments: <_>::default(),
         tail_addresses,
-        moves_hot_blocks: options.moves_hot_blocks,
         unwritten_addresses: RangeSet::new(),
         io_arena: Arena::for_wal(options.wal_bytes),
         requests: Vec::new(),

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use qvol_core::{BLOCK_SIZE, BlockContent, BlockRun, Priority, Query, QueryResult, ReplicaId};
 
 use super::{
-    fragments::find_fragmented_blocks, placer::Placer, query::Queries, store::Store, view::View,
+    fragments::find_fragmented_blocks, placer::Placer, query::Queries, replica::Replica,
+    store::Store, view::View,
 };
 use crate::{flow::StagingKey, replica_log::Generation};
 
@@ -18,7 +19,7 @@ const MAX_CHECKED_CHUNK_COUNT: usize = 16;
 /// Beside a light guest, the pause after a chunk is this many times its duration. Otherwise it is as long.
 const LIGHT_PAUSE_FACTOR: u32 = 7;
 /// It leaves this fraction of the free space in empty regions, for first writes.
-const EMPTY_SPACE_DIVISOR: u64 = 8;
+const MIN_CONTIGUOUS_SHARE: f64 = 0.125;
 
 #[derive(Default)]
 enum Stage {
@@ -39,10 +40,8 @@ pub struct Rewriter {
     holding_generation: Option<Generation>,
 }
 
-/// Other layers would keep their blocks in the old regions, and an import moves its blocks anyway.
-pub fn can_rewrite(store: &Store, id: ReplicaId) -> bool {
-    let replica = store.state.get_healthy_replica(id);
-    replica.is_some_and(|it| it.get_layers().is_flat() && it.source.is_none())
+fn can_rewrite(store: &Store, id: ReplicaId) -> bool {
+    store.state.get_healthy_replica(id).is_some_and(Replica::can_be_rewritten)
 }
 
 impl Rewriter {
@@ -78,7 +77,7 @@ impl Rewriter {
     pub fn start_chunk(&mut self, now: Duration, store: &mut Store, queries: &mut Queries) -> bool {
         let Store { space, allocator, .. } = store;
         if space.get_disk_space(allocator).is_full
-            || space.is_fragmented(allocator, EMPTY_SPACE_DIVISOR)
+            || space.get_contiguous_share(allocator) < MIN_CONTIGUOUS_SHARE
         {
             return false;
         }

@@ -63,7 +63,6 @@ impl RunIndex {
             .map(|key| &self.runs[key])
     }
 
-    /// As [`Self::list_runs`], with only their first blocks.
     pub fn list_first_blocks(&self) -> impl Iterator<Item = u64> {
         self.nodes.iter().flatten().map(|entry| entry.start.into())
     }

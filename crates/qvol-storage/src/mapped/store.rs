@@ -76,8 +76,6 @@ pub struct Store {
     pub fragments: Fragments,
     /// Held for the payloads that the last checkpoint has spilled.
     pub tail_addresses: Vec<Range<Address>>,
-    /// See [`crate::EngineOptions::moves_hot_blocks`].
-    pub moves_hot_blocks: bool,
     /// The addresses of the payloads that the WAL is to write beside itself, or has failed to.
     pub unwritten_addresses: RangeSet<Address>,
     /// Holds short-lived I/O buffers.

@@ -12,6 +12,7 @@ use super::{
         delta::{Delta, LayerUpdate},
         update::{Step, TreeUpdate},
     },
+    overlay::OverwritePolicy,
     purpose::CheckpointIo,
     run::Address,
     store::Store,
@@ -46,6 +47,8 @@ pub struct WriteBack {
     garbage_page_count: usize,
     /// The result of [`Changes::get_freed_counts`] before any garbage was freed.
     base_counts: Option<(usize, usize)>,
+    /// The disk has had the space for that at the start. The claims cover it.
+    can_append: bool,
     spill: Spill,
     changes: Changes,
 }
@@ -77,11 +80,11 @@ impl WriteBack {
             remaining_count,
             garbage_page_count: 0,
             base_counts: None,
+            can_append: store.space.can_append(&store.allocator),
             spill,
             changes: Changes::new(
                 number,
                 store.inventory.clone(),
-                store.moves_hot_blocks && store.space.can_spare(&store.allocator, 0),
                 if can_move { failed_addresses.clone() } else { RangeSet::new() },
             ),
         }
@@ -135,14 +138,17 @@ impl WriteBack {
                 layered.as_ref().map_or(1, |it| it.get_tree().layers.get_first_visible_version());
             // The WAL cannot repeat a write of the archive.
             let may_overwrite = *id != ARCHIVE_ID;
-            let is_flat = get_tree(*id).get_layers().is_flat();
-            let fragments = (may_overwrite && is_flat).then_some(&mut *fragments);
+            let is_appending =
+                self.can_append && get_tree(*id).overwrite_policy != OverwritePolicy::InPlace;
+            let fragments =
+                (may_overwrite && get_tree(*id).can_be_rewritten()).then_some(&mut *fragments);
             let mut writer = Writer {
                 changes: &mut self.changes,
                 map,
                 allocator,
                 fragments,
                 may_overwrite,
+                is_appending,
                 lost_version,
             };
             let mut delta = Delta { overlays: &overlays, layered: layered.as_mut() };

@@ -195,7 +195,7 @@ impl<M: Machine> Scenario<M> {
         let options = EngineOptions {
             wal_bytes: [1 << 20, 1 << 20, 4 << 20][rng.usize(..3)],
             min_extent_blocks: [1, 8, u64::MAX][rng.usize(..3)],
-            moves_hot_blocks: rng.clone().u8(..4) == 0,
+            min_append_rate: if rng.clone().u8(..4) == 0 { 0 } else { 12_000 },
             ..EngineOptions::for_simulation()
         };
         Self {

@@ -166,7 +166,7 @@ pub fn merge_source_runs(source_runs: Vec<Run>, tree_runs: Vec<Run>) -> Vec<Run>
         .map(|run| Run { version: LogIndex::MAX, ..run.clone() });
     let mut runs = Vec::new();
     merge_runs_with(source_runs, lost_runs, &mut runs, |run, replaced, runs| {
-        runs.extend(replaced.map(|old| Run { version: old.run.version, ..run }));
+        runs.extend(replaced.map(|old| Run { version: old.version, ..run }));
     });
     merge_runs(runs, tree_runs)
 }

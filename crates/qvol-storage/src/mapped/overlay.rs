@@ -98,7 +98,7 @@ impl Overlay {
         let (older, mut runs) = (self.runs.extract_runs(&run.blocks, |_| true), Vec::new());
         self.data_block_count -= older.iter().map(Run::get_data_block_count).sum::<u64>();
         merge_runs_with(older, [run], &mut runs, |mut run, replaced, runs| {
-            let old_addresses = replaced.and_then(|old| old.run.get_addresses());
+            let old_addresses = replaced.and_then(|old| old.get_addresses());
             match (&mut run.content, old_addresses) {
                 (Content::Data { address: address @ None, .. }, Some(old)) => {
                     *address = Some(old.start);

@@ -1,6 +1,6 @@
 //! Consecutive blocks of one version: the unit of overlays, map pages and query results.
 
-use std::{mem, ops::Range};
+use std::ops::Range;
 
 use bytes::Bytes;
 use qvol_core::{BLOCK_BYTES, BLOCK_SIZE, Checksums, LogIndex, MAX_ENTRY_BLOCKS, ReplicaId};
@@ -137,23 +137,16 @@ pub fn push_run(runs: &mut Vec<Run>, run: Run) {
     }
 }
 
-/// The part of an older run that a newer one replaces.
-pub struct Replaced {
-    pub run: Run,
-    /// It is all of that run.
-    pub is_whole: bool,
-}
-
 /// Merges two ordered lists of disjoint runs into `output`. `apply` gets each part of `newer` that
 /// wins, with the part of `older` for the same blocks if there is one, and appends the result.
 pub fn merge_runs_with(
     older: impl IntoIterator<Item = Run>,
     newer: impl IntoIterator<Item = Run>,
     output: &mut Vec<Run>,
-    mut apply: impl FnMut(Run, Option<Replaced>, &mut Vec<Run>),
+    mut apply: impl FnMut(Run, Option<Run>, &mut Vec<Run>),
 ) {
     let mut older = older.into_iter();
-    let (mut next_old, mut is_remainder) = (older.next(), false);
+    let mut next_old = older.next();
     for new in newer {
         let mut next_new = Some(new);
         while let Some(new) = next_new {
@@ -167,7 +160,6 @@ pub fn merge_runs_with(
             let is_before = old_start < new.blocks.start;
             let (old, remainder) =
                 old.split_at(if is_before { new.blocks.start } else { new.blocks.end });
-            let is_whole = !mem::replace(&mut is_remainder, remainder.is_some()) && !is_remainder;
             next_old = remainder.or_else(|| older.next());
             if is_before {
                 push_run(output, old);
@@ -177,7 +169,7 @@ pub fn merge_runs_with(
             let part;
             (part, next_new) = new.split_at(old.blocks.end);
             if part.supersedes(&old) {
-                apply(part, Some(Replaced { run: old, is_whole }), output);
+                apply(part, Some(old), output);
             } else {
                 push_run(output, old);
             }

@@ -3,7 +3,8 @@
 use std::{ops::Range, time::Duration};
 
 use fastrand::Rng;
-use qvol_core::{BLOCK_BYTES, Layers, Storage};
+use qvol_core::{BLOCK_BYTES, Layers, Query, QueryResult, ReplicaId, Storage};
+use qvol_storage::EngineOptions;
 use rangemap::RangeSet;
 
 use crate::{
@@ -16,11 +17,7 @@ const MIB: u64 = 1 << 20;
 const BLOCK_COUNT: u64 = 1024;
 
 /// Counts the requests of a read of `blocks`.
-fn count_extents(
-    harness: &mut Harness,
-    replica: qvol_core::ReplicaId,
-    blocks: Range<u64>,
-) -> usize {
+fn count_extents(harness: &mut Harness, replica: ReplicaId, blocks: Range<u64>) -> usize {
     let offsets = Vec::from_iter(blocks.map(|block| harness.locate_data(replica, block).1));
     offsets.chunk_by(|left, right| left + BLOCK_BYTES == *right).count()
 }
@@ -122,4 +119,61 @@ fn large_overwrites_leave_contiguous_space_for_first_writes() {
     harness.checkpoint();
     let extent_count = count_extents(&mut harness, SECOND, 0..BLOCK_COUNT);
     assert!(extent_count <= 16, "the new volume has {extent_count} extents");
+}
+
+/// Returns the extents of a sequential volume of `block_count` blocks after 1,000 scattered overwrites,
+/// and once nothing is left to rewrite.
+fn count_extents_after_burst(block_count: u64, min_append_rate: u64) -> [usize; 2] {
+    let mut harness =
+        Harness::create(EngineOptions { min_append_rate, ..EngineOptions::for_simulation() });
+    for start in (0..block_count).step_by(64) {
+        harness.run_until(|harness| harness.has_credit());
+        harness.write(FIRST, start..start + 64, 1);
+    }
+    harness.checkpoint();
+    let mut rng = Rng::with_seed(1);
+    let blocks = Vec::from_iter((0..1000).map(|_| rng.u64(..block_count)));
+    write_blocks(&mut harness, FIRST, blocks.iter().copied(), 2);
+    harness.checkpoint();
+    let count_all = |harness: &mut Harness| {
+        (0..block_count).step_by(64).map(|it| count_extents(harness, FIRST, it..it + 64)).sum()
+    };
+    let first_count = count_all(&mut harness);
+    wait_for_rewriting(&mut harness);
+    let mut harness = harness.restart(|_| {});
+    blocks.into_iter().for_each(|block| harness.assert_data(FIRST, block..block + 1, 2));
+    [first_count, count_all(&mut harness)]
+}
+
+#[test]
+fn only_a_dense_burst_is_appended_and_it_is_rewritten_afterwards() {
+    let [appended_count, rewritten_count] = count_extents_after_burst(BLOCK_COUNT, 100);
+    assert!(appended_count > 500 && rewritten_count == 16, "{appended_count}, {rewritten_count}");
+    assert_eq!(count_extents_after_burst(BLOCK_COUNT, 1_000_000), [16; 2]);
+    assert_eq!(count_extents_after_burst(64 * BLOCK_COUNT, 100), [1024; 2]);
+}
+
+#[test]
+fn resync_of_scattered_changes_fills_its_results_although_no_leaf_is_cached() {
+    const END: u64 = 40_000;
+    let mut harness = create_harness(4 * MIB);
+    write_blocks(&mut harness, FIRST, (0..END).step_by(2), 1);
+    write_blocks(&mut harness, FIRST, (0..END).step_by(400), 2);
+    harness.checkpoint();
+    let (mut harness, mut start, mut run_counts) = (harness.restart(|_| {}), 0, Vec::new());
+    while start < END {
+        let excluded_versions = RangeSet::from_iter(Some(1..END / 2 + 1));
+        let query = Query::Changes {
+            blocks: start..END,
+            excluded_versions,
+            max_bytes: 256 << 10,
+            omits_data: false,
+        };
+        let Ok(QueryResult::Changes { runs, next_block }) = harness.run_query(FIRST, query) else {
+            panic!()
+        };
+        run_counts.push(runs.len());
+        start = next_block;
+    }
+    assert_eq!(run_counts, [64, 36]);
 }

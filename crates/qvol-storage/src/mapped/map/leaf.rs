@@ -12,7 +12,7 @@ use zerocopy::{
 use super::page::{BODY_SIZE, PageId, PageOwner, Pointer, get_body, start_page, view_entries};
 use crate::mapped::{
     fragments::Extent,
-    run::{Address, Content, Replaced, Run, merge_runs_with, push_run},
+    run::{Address, Content, Run, merge_runs_with, push_run},
     view::{find_split_block, split_runs},
 };
 
@@ -237,7 +237,7 @@ impl Leaf {
         &mut self,
         older: &Self,
         newer: impl Iterator<Item = Run>,
-        mut apply: impl FnMut(Run, Option<Replaced>, &mut Vec<Run>),
+        mut apply: impl FnMut(Run, Option<Run>, &mut Vec<Run>),
     ) {
         let (mut newer, mut end, mut changes, mut merged) =
             (newer.peekable(), 0, Vec::new(), Vec::new());

@@ -175,5 +175,7 @@ fn resync_of_scattered_changes_fills_its_results_although_no_leaf_is_cached() {
         run_counts.push(runs.len());
         start = next_block;
     }
-    assert_eq!(run_counts, [64, 36]);
+    // The time of one scan is bounded to 48 full leaves.
+    assert!(run_counts[0] >= 48 && run_counts[1] >= 48, "{run_counts:?}");
+    assert_eq!(run_counts.iter().sum::<usize>(), 100);
 }

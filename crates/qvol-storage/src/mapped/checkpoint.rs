@@ -53,6 +53,8 @@ const MAX_FAILED_RANGE_COUNT: usize = 256;
 pub struct ClosedGeneration {
     pub generation: Generation,
     pub state_image: Vec<Mutation>,
+    /// See [`crate::EngineOptions::min_append_rate`].
+    pub is_burst: bool,
     pub unarchived_ids: Vec<VolumeId>,
     pub salvaged_numbers: BTreeMap<ReplicaId, u32>,
     pub extensions: Extensions,
@@ -235,13 +237,8 @@ impl Checkpointer {
         store.map.advance_revision();
         let spill =
             Spill::new(&mut closed.state_image, closed.reservations.claimed_block_count, store);
-        let write_back = WriteBack::new(
-            store,
-            closed.generation,
-            self.number + 1,
-            spill,
-            &self.failed_addresses,
-        );
+        let write_back =
+            WriteBack::new(store, closed, self.number + 1, spill, &self.failed_addresses);
         self.running = Some(Running {
             reported_count: write_back.get_remaining_count() + FINAL_CHANGE_COUNT,
             stage: Stage::WritingBack(Box::new(write_back)),

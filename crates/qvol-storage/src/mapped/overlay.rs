@@ -14,22 +14,10 @@ use crate::mutation::{Change, ChangeContent, Payload, Placement};
 /// Changes are dense if each *zone* of this many blocks that has any has 1.5 on average.
 const ZONE_BLOCKS: u64 = 256;
 
-/// Where a replica's small overwrites go.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum OverwritePolicy {
-    #[default]
-    InPlace,
-    /// The write-back appends them. Many are replaced before that, so those are written only to the WAL.
-    AppendLater,
-    /// They are appended instead of being written to the WAL, while its queue is long.
-    AppendAtOnce,
-}
-
 #[derive(Default)]
 pub struct Overlay {
     runs: RunIndex,
     data_block_count: u64,
-    change_count: usize,
     /// Blocks whose data is only in memory, and is to overwrite the placed data that it has replaced.
     /// That keeps a large write contiguous when its guest changes a part soon afterwards.
     overwriting_blocks: RangeSet<u64>,
@@ -52,7 +40,6 @@ impl Overlay {
         if blocks.is_empty() || version == 0 {
             return;
         }
-        self.change_count += 1;
         let payload = match change.content {
             ChangeContent::Data(payload) => payload,
             ChangeContent::Zero { .. } => return self.insert(Run::new_zero(blocks, version)),
@@ -148,19 +135,11 @@ impl Overlay {
         runs
     }
 
-    /// Returns the policy for a burst like this overlay's. Sparse overwrites stay in place: each costs a
-    /// leaf's read anyway, and their later rewriting would take far longer than they did.
-    pub fn choose_policy(&self) -> OverwritePolicy {
+    pub fn is_dense(&self) -> bool {
         let (mut last_zone, run_count) = (None, self.get_run_count());
         let zones = self.runs.list_first_blocks().map(|block| block / ZONE_BLOCKS);
         let zone_count = zones.filter(|zone| last_zone.replace(*zone) != Some(*zone)).count();
-        if 2 * run_count < 3 * zone_count {
-            OverwritePolicy::InPlace
-        } else if 4 * run_count < 3 * self.change_count {
-            OverwritePolicy::AppendLater
-        } else {
-            OverwritePolicy::AppendAtOnce
-        }
+        2 * run_count >= 3 * zone_count
     }
 
     pub fn into_runs(self) -> slab::IntoIter<Run> {

@@ -10,7 +10,7 @@ use rangemap::RangeSet;
 
 use super::{
     map::{Map, MissingPage, Subtree, page::Pointer},
-    overlay::{Overlay, OverwritePolicy, get_placed_addresses},
+    overlay::{Overlay, get_placed_addresses},
     run::{Address, Content, Run, merge_runs},
     tree_layers::{TreeLayers, retain_released},
     view::{View, flatten_runs, group_by_layer, is_disjoint, sort_runs},
@@ -63,7 +63,6 @@ pub struct Replica {
     pub salvaged_number: Option<u32>,
     /// The end of the last extent that a large write got.
     pub extent_hint: Option<Address>,
-    pub overwrite_policy: OverwritePolicy,
     /// The blocks of the last large writes that were adjacent.
     pub write_stream: Range<u64>,
     /// The end of the last large read.
@@ -154,12 +153,10 @@ impl Replica {
         self.layers.is_flat() && self.source.is_none()
     }
 
-    /// Follows the end of `generation`. Returns whether it appends.
-    pub fn update_overwrite_policy(&mut self, generation: Generation, is_burst: bool) -> bool {
-        let overlay = self.overlays.last().filter(|it| it.generation == generation);
-        let overlay = overlay.filter(|_| is_burst && self.can_be_rewritten());
-        self.overwrite_policy = overlay.map(|it| it.overlay.choose_policy()).unwrap_or_default();
-        self.overwrite_policy != OverwritePolicy::InPlace
+    /// Whether the overwrites of `generation` are appended if it is a burst. Sparse ones stay in place:
+    /// each costs a leaf's read anyway, and their rewriting would take far longer than they did.
+    pub fn should_append(&self, generation: Generation) -> bool {
+        self.can_be_rewritten() && self.list_overlays_through(generation).any(Overlay::is_dense)
     }
 
     pub fn get_tree_layers(&self) -> &TreeLayers {

@@ -7,12 +7,12 @@ use rangemap::RangeSet;
 
 use super::{
     archive::ARCHIVE_ID,
+    checkpoint::ClosedGeneration,
     map::{
         MissingPage, PageLoss,
         delta::{Delta, LayerUpdate},
         update::{Step, TreeUpdate},
     },
-    overlay::OverwritePolicy,
     purpose::CheckpointIo,
     run::Address,
     store::Store,
@@ -47,8 +47,8 @@ pub struct WriteBack {
     garbage_page_count: usize,
     /// The result of [`Changes::get_freed_counts`] before any garbage was freed.
     base_counts: Option<(usize, usize)>,
-    /// The disk has had the space for that at the start. The claims cover it.
-    can_append: bool,
+    /// Sorted. The generation's claims cover their new blocks.
+    appending_replicas: Vec<ReplicaId>,
     spill: Spill,
     changes: Changes,
 }
@@ -57,7 +57,7 @@ impl WriteBack {
     /// It writes no block in place at `failed_addresses`, if the disk has the space to move them.
     pub fn new(
         store: &Store,
-        generation: Generation,
+        &ClosedGeneration { generation, is_burst, .. }: &ClosedGeneration,
         number: u64,
         spill: Spill,
         failed_addresses: &RangeSet<Address>,
@@ -71,6 +71,10 @@ impl WriteBack {
             remaining_count += replica.count_changes(generation);
             layered_count += usize::from(!replica.is_flat_through(generation));
         }
+        let can_append = is_burst && store.space.can_append(&store.allocator);
+        let replicas = store.state.replicas.iter().take_while(|_| can_append);
+        let appending_replicas =
+            replicas.filter(|(_, it)| it.should_append(generation)).map(|(id, _)| *id).collect();
         let page_count = store.space.count_slice_pages(&store.allocator);
         Self {
             generation,
@@ -80,7 +84,7 @@ impl WriteBack {
             remaining_count,
             garbage_page_count: 0,
             base_counts: None,
-            can_append: store.space.can_append(&store.allocator),
+            appending_replicas,
             spill,
             changes: Changes::new(
                 number,
@@ -138,8 +142,7 @@ impl WriteBack {
                 layered.as_ref().map_or(1, |it| it.get_tree().layers.get_first_visible_version());
             // The WAL cannot repeat a write of the archive.
             let may_overwrite = *id != ARCHIVE_ID;
-            let is_appending =
-                self.can_append && get_tree(*id).overwrite_policy != OverwritePolicy::InPlace;
+            let is_appending = self.appending_replicas.binary_search(id).is_ok();
             let fragments =
                 (may_overwrite && get_tree(*id).can_be_rewritten()).then_some(&mut *fragments);
             let mut writer = Writer {

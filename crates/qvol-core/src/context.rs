@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// What waits for an exact time. Everything else runs at the next tick.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Timer {
     /// A hedge or a retransmission.
     Controller(VolumeId),

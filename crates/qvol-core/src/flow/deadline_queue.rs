@@ -1,48 +1,39 @@
 //! The timers of one event loop.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{cmp::Reverse, fmt::Debug, hash::Hash, time::Duration};
+
+use keyed_priority_queue::KeyedPriorityQueue;
+use rustc_hash::FxBuildHasher;
 
 /// At most one deadline for each key. A timer that is no longer needed is removed, so that it does
 /// not wake the thread.
 #[derive(Clone, Debug)]
-pub(crate) struct DeadlineQueue<K> {
-    deadlines: BTreeMap<K, Duration>,
-    order: BTreeSet<(Duration, K)>,
+pub(crate) struct DeadlineQueue<K: Copy + Ord + Hash + Debug> {
+    heap: KeyedPriorityQueue<K, Reverse<(Duration, K)>, FxBuildHasher>,
 }
 
-impl<K> Default for DeadlineQueue<K> {
+impl<K: Copy + Ord + Hash + Debug> Default for DeadlineQueue<K> {
     fn default() -> Self {
-        Self { deadlines: BTreeMap::new(), order: BTreeSet::new() }
+        Self { heap: KeyedPriorityQueue::with_hasher(FxBuildHasher) }
     }
 }
 
-impl<K: Copy + Ord> DeadlineQueue<K> {
+impl<K: Copy + Ord + Hash + Debug> DeadlineQueue<K> {
     /// Replaces or removes the deadline of `key`.
     pub fn set_deadline(&mut self, key: K, deadline: Option<Duration>) {
-        let previous = match deadline {
-            Some(deadline) => self.deadlines.insert(key, deadline),
-            None => self.deadlines.remove(&key),
+        match deadline {
+            Some(deadline) => self.heap.push(key, Reverse((deadline, key))),
+            None => self.heap.remove(&key),
         };
-        if previous != deadline {
-            if let Some(previous) = previous {
-                self.order.remove(&(previous, key));
-            }
-            self.order.extend(deadline.map(|deadline| (deadline, key)));
-        }
     }
 
     /// Returns `Duration::MAX` if there is none.
     pub fn get_next_deadline(&self) -> Duration {
-        self.order.first().map_or(Duration::MAX, |(deadline, _)| *deadline)
+        self.heap.peek().map_or(Duration::MAX, |(_, Reverse((deadline, _)))| *deadline)
     }
 
     pub fn pop_due(&mut self, now: Duration) -> Option<K> {
-        let (_, key) = *self.order.first().filter(|(deadline, _)| *deadline <= now)?;
-        self.set_deadline(key, None);
-        Some(key)
+        (self.get_next_deadline() <= now).then(|| self.heap.pop())?.map(|(key, _)| key)
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use rustc_hash::FxHashMap;
+
 use crate::{Endpoint, timing::LEASE_INTERVAL};
 
 /// A thread on a busy host is often this late, so an earlier hedge would mostly be wasted.
@@ -91,7 +93,7 @@ impl LatencyEstimator {
 
 #[derive(Clone, Debug)]
 pub(crate) struct PeerLatencies {
-    peers: BTreeMap<Endpoint, [LatencyEstimator; EXCHANGE_COUNT]>,
+    peers: FxHashMap<Endpoint, [LatencyEstimator; EXCHANGE_COUNT]>,
     /// When a volume last found each peer to be its bottleneck.
     bottlenecks: BTreeMap<Endpoint, Duration>,
     /// `failure_timeout`: how long a sample or a timeout describes a peer, and the largest sample.
@@ -100,7 +102,7 @@ pub(crate) struct PeerLatencies {
 
 impl PeerLatencies {
     pub fn new(lifetime: Duration) -> Self {
-        Self { peers: BTreeMap::new(), bottlenecks: BTreeMap::new(), lifetime }
+        Self { peers: FxHashMap::default(), bottlenecks: BTreeMap::new(), lifetime }
     }
 
     pub fn get(&self, peer: impl Into<Endpoint>, exchange: Exchange) -> LatencyEstimator {

@@ -5,6 +5,7 @@ mod deadline_queue;
 mod latency;
 mod scheduler;
 mod scheduling_delay;
+mod sequence_map;
 mod window;
 mod work_budget;
 
@@ -16,4 +17,5 @@ pub use self::work_budget::{MAX_LIGHT_BYTES, WorkBudget};
 pub(crate) use self::{
     deadline_queue::DeadlineQueue,
     latency::{Exchange, LatencyEstimator, PeerLatencies},
+    sequence_map::SequenceMap,
 };

@@ -1,6 +1,9 @@
 //! Weighted fair queueing by cost.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+};
 
 use crate::Weight;
 
@@ -14,6 +17,9 @@ const VIRTUAL_TIME_SHIFT: u32 = 24;
 const EXTRA_FLOW_COUNT: u64 = 20;
 /// A minimum weight lasts for this many arrivals for each item and flow, since raising it visits them all.
 const MIN_WEIGHT_LIFETIME: u64 = 16;
+/// So many idle flows keep room for so many items each, so that a steady load allocates nothing.
+const KEPT_FLOW_COUNT: usize = 16;
+const KEPT_ITEM_COUNT: usize = 32;
 
 fn compute_duration(cost: u64, weight: u64) -> VirtualTime {
     (VirtualTime::from(cost) << VIRTUAL_TIME_SHIFT) / VirtualTime::from(weight)
@@ -26,21 +32,25 @@ pub struct Backlog {
     pub cost: u64,
 }
 
-impl Backlog {
-    fn add_item(&mut self, cost: u64) {
-        self.item_count += 1;
-        self.cost += cost;
-    }
-
-    fn remove_item(&mut self, cost: u64) {
-        self.item_count -= 1;
-        self.cost -= cost;
-    }
+#[derive(Clone, Debug, Hash)]
+struct Queued<T> {
+    item: T,
+    cost: u64,
+    start_time: VirtualTime,
+    position: Position,
 }
 
-#[derive(Clone, Copy, Debug, Default, Hash)]
-struct Flow {
-    backlog: Backlog,
+/// Orders the items of all flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Position {
+    finish_time: VirtualTime,
+    arrival: u64,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Flow<T> {
+    items: VecDeque<Queued<T>>,
+    cost: u64,
     /// Of its last item, queued or served.
     finish_time: VirtualTime,
     /// That of its last item.
@@ -49,39 +59,17 @@ struct Flow {
     charged_weight: u64,
 }
 
-/// The flows that have a backlog.
-#[derive(Clone, Copy, Debug, Default, Hash)]
-struct ActiveFlows {
-    flow_count: u64,
-    total_weight: u64,
-}
-
-impl ActiveFlows {
-    fn add_item(&mut self, flow: &mut Flow, weight: u64, cost: u64) {
-        match flow.backlog.item_count {
-            0 => self.flow_count += 1,
-            _ => self.total_weight -= flow.weight,
-        }
-        self.total_weight += weight;
-        flow.weight = weight;
-        flow.backlog.add_item(cost);
-    }
-
-    fn remove_item(&mut self, flow: &mut Flow, cost: u64) {
-        flow.backlog.remove_item(cost);
-        if flow.backlog.item_count == 0 {
-            self.flow_count -= 1;
-            self.total_weight -= flow.weight;
-        }
+impl<T> Default for Flow<T> {
+    fn default() -> Self {
+        Self { items: VecDeque::new(), cost: 0, finish_time: 0, weight: 0, charged_weight: 0 }
     }
 }
 
-#[derive(Clone, Debug, Hash)]
-struct Queued<K, T> {
-    key: K,
-    item: T,
-    cost: u64,
-    start_time: VirtualTime,
+impl<T> Flow<T> {
+    /// An idle flow's finish time matters only until the other flows have reached it.
+    fn has_state(&self, now: VirtualTime) -> bool {
+        !self.items.is_empty() || self.finish_time > now
+    }
 }
 
 /// Orders the items of several flows, such as volumes. Each flow stays in order, and flows with a
@@ -92,14 +80,16 @@ struct Queued<K, T> {
 /// the queue by [`Self::get_backlog`] and [`Self::get_total_backlog`].
 #[derive(Clone, Debug, Hash)]
 pub struct Scheduler<K, T> {
-    /// By finish time, and then by arrival.
-    items: BTreeMap<(VirtualTime, u64), Queued<K, T>>,
-    flows: BTreeMap<K, Flow>,
+    flows: BTreeMap<K, Flow<T>>,
+    /// The first item of each flow that has a backlog, in the order of service.
+    heads: VecDeque<(Position, K)>,
     total_backlog: Backlog,
-    /// The latest start time of a served item.
+    /// The latest start time of a served item, or the latest finish time while nothing is queued.
     now: VirtualTime,
+    max_finish_time: VirtualTime,
     arrival_count: u64,
-    active_flows: ActiveFlows,
+    /// Of the flows that have a backlog.
+    total_weight: u64,
     /// See [`EXTRA_FLOW_COUNT`].
     min_weight: u64,
     /// The `arrival_count` from which `min_weight` may fall.
@@ -109,12 +99,13 @@ pub struct Scheduler<K, T> {
 impl<K, T> Default for Scheduler<K, T> {
     fn default() -> Self {
         Self {
-            items: BTreeMap::new(),
             flows: BTreeMap::new(),
+            heads: VecDeque::new(),
             total_backlog: Backlog::default(),
             now: 0,
+            max_finish_time: 0,
             arrival_count: 0,
-            active_flows: ActiveFlows::default(),
+            total_weight: 0,
             min_weight: 0,
             min_weight_expiry: 0,
         }
@@ -123,25 +114,42 @@ impl<K, T> Default for Scheduler<K, T> {
 
 impl<K: Copy + Ord, T> Scheduler<K, T> {
     pub fn push(&mut self, key: K, weight: Weight, cost: u64, item: T) {
-        let flow =
-            self.flows.entry(key).or_insert(Flow { charged_weight: u64::MAX, ..Flow::default() });
-        self.active_flows.add_item(flow, weight.get().into(), cost);
-        let charged_weight = flow.weight.max(self.min_weight);
-        flow.charged_weight = flow.charged_weight.min(charged_weight);
+        let flow = self.flows.entry(key).or_default();
+        let (weight, is_first) = (u64::from(weight.get()), flow.items.is_empty());
+        self.total_weight += weight;
+        self.total_weight -= if is_first { 0 } else { flow.weight };
+        let charged_weight = weight.max(self.min_weight);
+        flow.charged_weight = match flow.has_state(self.now) {
+            true => flow.charged_weight.min(charged_weight),
+            false => charged_weight,
+        };
         let start_time = flow.finish_time.max(self.now);
         flow.finish_time = start_time + compute_duration(cost, charged_weight);
-        self.total_backlog.add_item(cost);
+        (flow.weight, flow.cost) = (weight, flow.cost + cost);
+        self.max_finish_time = self.max_finish_time.max(flow.finish_time);
+        self.total_backlog.item_count += 1;
+        self.total_backlog.cost += cost;
         self.arrival_count += 1;
-        let queued = Queued { key, item, cost, start_time };
-        self.items.insert((flow.finish_time, self.arrival_count), queued);
+        let position = Position { finish_time: flow.finish_time, arrival: self.arrival_count };
+        flow.items.push_back(Queued { item, cost, start_time, position });
+        if is_first {
+            self.insert_head(position, key);
+        }
         self.update_min_weight();
     }
 
+    fn insert_head(&mut self, position: Position, key: K) {
+        if self.heads.back().is_none_or(|(last, _)| *last < position) {
+            return self.heads.push_back((position, key));
+        }
+        let index = self.heads.partition_point(|(other, _)| *other < position);
+        self.heads.insert(index, (position, key));
+    }
+
     fn update_min_weight(&mut self) {
-        let ActiveFlows { flow_count, total_weight } = self.active_flows;
-        let min_weight = total_weight / (flow_count + EXTRA_FLOW_COUNT);
+        let min_weight = self.total_weight / (self.heads.len() as u64 + EXTRA_FLOW_COUNT);
         if min_weight > self.min_weight * 5 / 4 || self.arrival_count >= self.min_weight_expiry {
-            let visit_count = (self.items.len() + self.flows.len()) as u64;
+            let visit_count = (self.total_backlog.item_count + self.flows.len()) as u64;
             self.min_weight_expiry = self.arrival_count + MIN_WEIGHT_LIFETIME * visit_count;
             self.min_weight = min_weight;
             self.apply_min_weight();
@@ -151,112 +159,139 @@ impl<K: Copy + Ord, T> Scheduler<K, T> {
     /// Reschedules the flows that were charged under a lower `min_weight`. Their items would otherwise
     /// wait for the whole ratio of the weights.
     fn apply_min_weight(&mut self) {
-        let (now, min_weight) = (self.now, self.min_weight);
-        let flows = self.flows.iter_mut().filter(|(_, flow)| flow.charged_weight < min_weight);
-        let mut flows = BTreeMap::from_iter(flows);
-        if flows.is_empty() {
-            return;
-        }
-        for flow in flows.values_mut() {
-            (flow.finish_time, flow.charged_weight) = (now, min_weight);
-        }
-        for ((mut finish_time, arrival), mut queued) in std::mem::take(&mut self.items) {
-            if let Some(flow) = flows.get_mut(&queued.key) {
-                queued.start_time = queued.start_time.min(flow.finish_time);
-                finish_time =
-                    finish_time.min(flow.finish_time + compute_duration(queued.cost, min_weight));
-                flow.finish_time = finish_time;
+        let (now, min_weight, mut has_changed) = (self.now, self.min_weight, false);
+        for flow in self.flows.values_mut().filter(|flow| flow.charged_weight < min_weight) {
+            (flow.finish_time, flow.charged_weight, has_changed) = (now, min_weight, true);
+            for Queued { cost, start_time, position, .. } in &mut flow.items {
+                *start_time = flow.finish_time.min(*start_time);
+                flow.finish_time += compute_duration(*cost, min_weight);
+                flow.finish_time = flow.finish_time.min(position.finish_time);
+                position.finish_time = flow.finish_time;
             }
-            self.items.insert((finish_time, arrival), queued);
         }
+        if has_changed {
+            self.recompute_totals();
+        }
+    }
+
+    /// Follows a change of items that are already queued.
+    fn recompute_totals(&mut self) {
+        self.heads.clear();
+        (self.total_backlog, self.total_weight) = Default::default();
+        for (key, flow) in &mut self.flows {
+            flow.cost = flow.items.iter().map(|queued| queued.cost).sum();
+            if let Some(first) = flow.items.front() {
+                self.heads.push_back((first.position, *key));
+                self.total_backlog.item_count += flow.items.len();
+                self.total_backlog.cost += flow.cost;
+                self.total_weight += flow.weight;
+            }
+        }
+        self.heads.make_contiguous().sort_unstable();
+        self.remove_idle_flows();
     }
 
     /// Returns the key, the cost and the item that [`Self::pop`] would remove.
     pub fn peek(&self) -> Option<(K, u64, &T)> {
-        self.iter().next()
+        let (_, key) = self.heads.front()?;
+        let queued = self.flows.get(key)?.items.front()?;
+        Some((*key, queued.cost, &queued.item))
     }
 
     pub fn pop(&mut self) -> Option<(K, T)> {
-        let (_, queued) = self.items.pop_first()?;
-        Some(self.record_service(queued))
+        let (_, key) = self.heads.pop_front()?;
+        self.serve_flow(key)
     }
 
-    /// Removes the first item whose flow `is_ready`. Takes time for each item that it passes.
+    /// Removes the first item whose flow `is_ready`. Takes time for each flow that it passes.
     pub fn pop_ready(&mut self, mut is_ready: impl FnMut(K) -> bool) -> Option<(K, T)> {
-        let (position, _) = self.items.iter().find(|(_, queued)| is_ready(queued.key))?;
-        let queued = self.items.remove(&position.clone())?;
-        Some(self.record_service(queued))
+        let index = self.heads.iter().position(|(_, key)| is_ready(*key))?;
+        let (_, key) = self.heads.remove(index)?;
+        self.serve_flow(key)
     }
 
-    fn record_service(&mut self, queued: Queued<K, T>) -> (K, T) {
-        self.now = self.now.max(queued.start_time);
-        self.total_backlog.remove_item(queued.cost);
-        if let Some(flow) = self.flows.get_mut(&queued.key) {
-            self.active_flows.remove_item(flow, queued.cost);
+    /// Removes the first item of a flow that has just left `heads`.
+    fn serve_flow(&mut self, key: K) -> Option<(K, T)> {
+        let flow = self.flows.get_mut(&key)?;
+        let Queued { item, cost, start_time, .. } = flow.items.pop_front()?;
+        self.now = self.now.max(start_time);
+        flow.cost -= cost;
+        self.total_backlog.item_count -= 1;
+        self.total_backlog.cost -= cost;
+        if let Some(position) = flow.items.front().map(|next| next.position) {
+            self.insert_head(position, key);
+        } else {
+            flow.items.shrink_to(KEPT_ITEM_COUNT);
+            self.total_weight -= flow.weight;
+            self.remove_idle_flows();
         }
-        self.remove_idle_flows();
-        (queued.key, queued.item)
+        Some((key, item))
     }
 
-    /// An idle flow's finish time matters only while other flows compete and have not reached it.
     fn remove_idle_flows(&mut self) {
-        if self.flows.len() > 2 * self.items.len() {
-            let now = if self.items.is_empty() { VirtualTime::MAX } else { self.now };
-            self.flows.retain(|_, flow| flow.backlog.item_count > 0 || flow.finish_time > now);
+        if self.is_empty() {
+            self.now = self.max_finish_time;
+        }
+        if self.flows.len() > 2 * self.total_backlog.item_count + KEPT_FLOW_COUNT {
+            self.flows.retain(|_, flow| flow.has_state(self.now));
         }
     }
 
     /// Drops the items for which `is_kept` is false. Their flows do not pay for them.
     pub fn retain(&mut self, mut is_kept: impl FnMut(K, &T) -> bool) {
-        let mut refunds = BTreeMap::<K, VirtualTime>::new();
-        for ((finish_time, arrival), mut queued) in std::mem::take(&mut self.items) {
-            let refund = refunds.entry(queued.key).or_default();
-            if is_kept(queued.key, &queued.item) {
-                queued.start_time -= *refund;
-                self.items.insert((finish_time - *refund, arrival), queued);
-            } else if let Some(flow) = self.flows.get_mut(&queued.key) {
-                *refund += finish_time - queued.start_time;
-                flow.finish_time -= finish_time - queued.start_time;
-                self.active_flows.remove_item(flow, queued.cost);
-                self.total_backlog.remove_item(queued.cost);
-            }
+        for (key, flow) in &mut self.flows {
+            let mut refund = 0;
+            flow.items.retain_mut(|Queued { item, start_time, position, .. }| {
+                let is_kept = is_kept(*key, item);
+                *start_time -= refund;
+                position.finish_time -= refund;
+                refund += if is_kept { 0 } else { position.finish_time - *start_time };
+                is_kept
+            });
+            flow.finish_time -= refund;
+            flow.items.shrink_to(KEPT_ITEM_COUNT.max(2 * flow.items.len()));
         }
-        self.remove_idle_flows();
+        self.recompute_totals();
     }
 
     /// Lowers each item's cost to at most `get_max_cost`, and refunds the difference to its flow.
     pub fn reduce_costs(&mut self, mut get_max_cost: impl FnMut(K, &T) -> u64) {
-        let mut refunds = BTreeMap::<K, VirtualTime>::new();
-        for ((finish_time, arrival), mut queued) in std::mem::take(&mut self.items) {
-            let total_refund = refunds.entry(queued.key).or_default();
-            let duration = finish_time - queued.start_time;
-            queued.start_time -= *total_refund;
-            if let excess @ 1.. = queued.cost.saturating_sub(get_max_cost(queued.key, &queued.item))
-                && let Some(flow) = self.flows.get_mut(&queued.key)
-            {
-                let refund = duration / VirtualTime::from(queued.cost) * VirtualTime::from(excess);
-                *total_refund += refund;
-                flow.finish_time -= refund;
-                flow.backlog.cost -= excess;
-                self.total_backlog.cost -= excess;
-                queued.cost -= excess;
+        for (key, flow) in &mut self.flows {
+            let mut refund = 0;
+            for Queued { item, cost, start_time, position } in &mut flow.items {
+                let duration = position.finish_time - *start_time;
+                *start_time -= refund;
+                if let excess @ 1.. = cost.saturating_sub(get_max_cost(*key, item)) {
+                    refund += duration / VirtualTime::from(*cost) * VirtualTime::from(excess);
+                    *cost -= excess;
+                }
+                position.finish_time -= refund;
             }
-            self.items.insert((finish_time - *total_refund, arrival), queued);
+            flow.finish_time -= refund;
         }
+        self.recompute_totals();
     }
 
-    /// Returns each item with its key and cost, in the order of service.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (K, u64, &T)> {
-        self.items.values().map(|queued| (queued.key, queued.cost, &queued.item))
+    /// Returns each item with its key and cost, flow by flow.
+    pub fn iter(&self) -> impl Iterator<Item = (K, u64, &T)> {
+        let flows = self.flows.iter();
+        flows.flat_map(|(key, flow)| flow.items.iter().map(|it| (*key, it.cost, &it.item)))
+    }
+
+    /// Returns the items of one flow, the newest first.
+    pub fn list_newest(&self, key: K) -> impl Iterator<Item = &T> {
+        let items = self.flows.get(&key).into_iter().flat_map(|flow| flow.items.iter().rev());
+        items.map(|queued| &queued.item)
     }
 
     pub fn get_backlog(&self, key: K) -> Backlog {
-        self.flows.get(&key).map(|flow| flow.backlog).unwrap_or_default()
+        let flow = self.flows.get(&key);
+        flow.map(|it| Backlog { item_count: it.items.len(), cost: it.cost }).unwrap_or_default()
     }
 
     /// Returns the flows among `keys` that have a backlog.
     pub fn list_backlogged(&self, keys: RangeInclusive<K>) -> impl Iterator<Item = K> {
-        self.flows.range(keys).filter(|(_, flow)| flow.backlog.item_count > 0).map(|(key, _)| *key)
+        self.flows.range(keys).filter(|(_, flow)| !flow.items.is_empty()).map(|(key, _)| *key)
     }
 
     pub fn get_total_backlog(&self) -> Backlog {
@@ -264,7 +299,7 @@ impl<K: Copy + Ord, T> Scheduler<K, T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+        self.heads.is_empty()
     }
 }
 

@@ -106,7 +106,7 @@ impl Peers {
         // Retransmissions would pile up behind a slow handshake, and each would get an answer.
         if link.sender.is_none()
             && (key.channel == Channel::Control || is_repeated_until_answered(&message.message))
-            && link.queue.iter().rev().take(DUPLICATE_WINDOW).any(|(.., queued)| *queued == message)
+            && link.queue.list_newest(flow).take(DUPLICATE_WINDOW).any(|queued| *queued == message)
         {
             return true;
         }

@@ -1,10 +1,10 @@
 //! Rounds in which a quorum confirms the epoch. A reply to a read waits for a round that began after
 //! the read arrived. That, and no clock, keeps a deposed controller from serving a stale read.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use super::{
-    ranking::choose_member,
+    ranking::rank_members,
     replication::{Group, Replication},
 };
 use crate::{
@@ -17,8 +17,9 @@ use crate::{
 /// With one, a read also waits for the round before its own. More only add packets.
 const MAX_ROUNDS_IN_FLIGHT: u64 = 2;
 
-#[derive(Clone, Copy, Debug, Default, Hash)]
+#[derive(Clone, Copy, Debug, Hash)]
 struct MemberRounds {
+    member: Member,
     confirmed_round: u64,
     /// The round whose answer is the next latency sample, and when it was first sent.
     timed: Option<(u64, Duration)>,
@@ -30,7 +31,7 @@ pub(super) struct Confirmations {
     requested_round: u64,
     sent_round: u64,
     confirmed_round: u64,
-    members: BTreeMap<Member, MemberRounds>,
+    members: Vec<MemberRounds>,
     /// The quorum that the last round went to at first.
     asked: Vec<Member>,
     /// How long the rounds in flight may make no progress before every member is asked.
@@ -57,8 +58,16 @@ impl Confirmations {
         self.backoff.get_due_time().filter(|_| self.confirmed_round < self.sent_round)
     }
 
+    fn get_rounds_mut(&mut self, member: Member) -> &mut MemberRounds {
+        let index = self.members.iter().position(|it| it.member == member).unwrap_or_else(|| {
+            self.members.push(MemberRounds { member, confirmed_round: 0, timed: None });
+            self.members.len() - 1
+        });
+        &mut self.members[index]
+    }
+
     pub fn record_confirmation(&mut self, context: &mut Context, member: Member, round: u64) {
-        let rounds = self.members.entry(member).or_default();
+        let rounds = self.get_rounds_mut(member);
         rounds.confirmed_round = round.max(rounds.confirmed_round);
         // The answer to a later round shows that the timed one was lost.
         let timed = rounds.timed.take_if(|(timed, _)| *timed <= round).filter(|it| it.0 == round);
@@ -67,11 +76,11 @@ impl Confirmations {
     }
 
     pub fn remove_former_members(&mut self, group: &Group) {
-        self.members.retain(|member, _| group.find_index(*member).is_some());
+        self.members.retain(|it| group.find_index(it.member).is_some());
     }
 
     fn has_confirmed(&self, member: Member, round: u64) -> bool {
-        self.members.get(&member).is_some_and(|rounds| rounds.confirmed_round >= round)
+        self.members.iter().any(|it| it.member == member && it.confirmed_round >= round)
     }
 
     /// Finishes the rounds that a quorum has confirmed.
@@ -101,16 +110,15 @@ impl Confirmations {
         let group = replication.get_group();
         self.sent_round += 1;
         self.asked.clear();
-        let mut next = choose_member(context, replication, Exchange::Confirm, &self.asked);
-        while let Some(member) = next
-            && !group.has_quorum(|follower| self.asked.contains(&follower.get_member()))
+        let mut ranking = rank_members(context, replication, Exchange::Confirm);
+        while !group.has_quorum(|follower| self.asked.contains(&follower.get_member()))
+            && let Some(member) = ranking.next()
         {
             self.asked.push(member);
             self.ask_member(context, group, member);
-            next = choose_member(context, replication, Exchange::Confirm, &self.asked);
         }
         let get_latency = |member| context.latencies.get(member, Exchange::Confirm);
-        let alternative = next.map(get_latency).unwrap_or_default();
+        let alternative = ranking.next().map(get_latency).unwrap_or_default();
         let delays = self.asked.iter().map(|it| get_latency(*it).get_hedge_delay(&alternative));
         self.hedge_delay = delays.max().unwrap_or(LEASE_INTERVAL);
         if self.confirmed_round + 1 == self.sent_round {
@@ -139,7 +147,7 @@ impl Confirmations {
 
     fn ask_member(&mut self, context: &mut Context, group: &Group, member: Member) {
         let round = self.sent_round;
-        self.members.entry(member).or_default().timed.get_or_insert((round, context.now));
+        self.get_rounds_mut(member).timed.get_or_insert((round, context.now));
         group.send_request(context, member, ReplicaRequest::Confirm { round });
     }
 }

@@ -22,7 +22,7 @@ mod space_checks;
 mod writer_role;
 mod writes;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use self::{
     calls::{CallTarget, Calls},
@@ -499,12 +499,12 @@ impl Controller {
     /// Follows each call of [`Writes`], so that no reply is overtaken by a later message or config.
     fn send_write_replies(&mut self, context: &mut Context) {
         let group = self.replication.get_group();
-        let grant = group.get_committed_config().and_then(|config| config.writer.get_grant());
         while let Some((number, result, receipt)) = self.writes.pop_reply() {
             if let Some(receipt) = receipt {
                 self.meter.record_reply(context.now, receipt, true, &result);
             }
-            if let Some((session, _)) = grant {
+            let config = group.get_committed_config();
+            if let Some((session, _)) = config.and_then(|config| config.writer.get_grant()) {
                 let reply = ControllerMessage::Reply { number, result };
                 self.sessions.send_message(context, group, session, reply);
             }
@@ -531,9 +531,11 @@ impl Controller {
             &mut self.confirmations,
         );
         self.confirmations.flush(context, &self.replication);
-        let read_deadline = self.reads.retry_late_reads(context, &self.replication, &self.sessions);
-        self.finish_patches(context);
-        self.send_confirmed_replies(context);
+        let read_deadline = (!self.reads.is_empty()).then(|| self.advance_reads(context)).flatten();
+        self.send_write_replies(context);
+        let Self { replication, confirmations, sessions, role, .. } = self;
+        let is_confirmed = |round| confirmations.is_confirmed(round);
+        role.send_numbers(context, replication.get_group(), sessions, is_confirmed);
 
         snapshots::finish_commands(context, &mut self.replication);
         if self.replication.get_group().is_changing_members() || self.calls.get_count() > 0 {
@@ -602,11 +604,13 @@ impl Controller {
         }
     }
 
-    /// Answers the reads and handshakes whose round a quorum has confirmed.
-    fn send_confirmed_replies(&mut self, context: &mut Context) {
-        let Self { replication, confirmations, reads, sessions, role, meter, .. } = self;
+    /// Retries the late reads, and answers those whose round a quorum has confirmed. Returns when
+    /// the next one is late.
+    fn advance_reads(&mut self, context: &mut Context) -> Option<Duration> {
+        let deadline = self.reads.retry_late_reads(context, &self.replication, &self.sessions);
+        self.finish_patches(context);
+        let Self { replication, confirmations, reads, sessions, meter, .. } = self;
         let group = replication.get_group();
-
         for HeldReply { requester, result, .. } in reads.take_replies(confirmations) {
             match requester {
                 Requester::Session { session, number, receipt } => {
@@ -620,7 +624,7 @@ impl Controller {
                 }
             }
         }
-        role.send_numbers(context, group, sessions, |round| confirmations.is_confirmed(round));
+        deadline
     }
 
     /// Advances the membership change and the calls.

@@ -340,7 +340,9 @@ impl SpaceChecks {
     /// Drops what has ended: the shortage, and the checks of writes below `watermark`.
     pub fn remove_obsolete(&mut self, context: &Context, group: &Group, watermark: u64) {
         self.blocked_since.take_if(|_| !group.is_space_short(context));
-        self.checks.retain(|number, _| *number >= watermark);
+        while let Some(first) = self.checks.first_entry().filter(|it| *it.key() < watermark) {
+            first.remove();
+        }
     }
 
     pub fn clear_checks(&mut self) {
@@ -357,10 +359,12 @@ impl SpaceChecks {
         write: &Write,
     ) -> SpaceVerdict {
         let group = replication.get_group();
-        let mut check = self.checks.remove(&number).unwrap_or_default();
-        let mut verdict = if !group.get_followers().iter().any(Follower::is_full) {
-            SpaceVerdict::Admit
-        } else if write.is_zeroing() {
+        let check = self.checks.remove(&number);
+        if !group.get_followers().iter().any(Follower::is_full) {
+            return SpaceVerdict::Admit;
+        }
+        let mut check = check.unwrap_or_default();
+        let mut verdict = if write.is_zeroing() {
             check.check_zeroing(context, replication, confirmations, write)
         } else {
             check.check_data(context, replication, write)

@@ -1,9 +1,6 @@
 //! Admits the writer's requests: each at most once per epoch, and never below its watermark.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use rangemap::RangeSet;
 
@@ -16,7 +13,7 @@ use super::{
 };
 use crate::{
     IoError, IoReply, Operation, SessionAddress, SessionId, VolumeConfig, Write, context::Context,
-    incident::check_invariant,
+    flow::SequenceMap, incident::check_invariant,
 };
 
 /// Beyond this, a write is dropped, and its frontend repeats it.
@@ -35,7 +32,7 @@ pub(super) struct Writes {
     /// The writer has had an answer for every lower number, so such a request is a stale copy.
     watermark: u64,
     /// Every number seen from the watermark on, with its result once there is one.
-    results: BTreeMap<u64, WriteState>,
+    results: SequenceMap<WriteState>,
     /// Half of each number that has succeeded and left `results`, because a write that waits for a
     /// corrupt block holds the watermark back. Writes have even numbers.
     written: RangeSet<u64>,
@@ -70,7 +67,7 @@ impl Writes {
 
     /// Returns when the first write that waits for an index arrived.
     pub fn find_first_queued_time(&self) -> Option<Duration> {
-        match self.results.get(&self.queued.front()?.0)? {
+        match self.results.get(self.queued.front()?.0)? {
             WriteState::Pending(receipt) => Some(receipt.received_at),
             WriteState::Finished(_) => None,
         }
@@ -78,7 +75,7 @@ impl Writes {
 
     pub fn is_pending(&self, group: &Group, session: SessionId, number: u64) -> bool {
         get_admitted_writer(group).is_some_and(|(admitted, _)| admitted == session)
-            && matches!(self.results.get(&number), Some(WriteState::Pending(_)))
+            && matches!(self.results.get(number), Some(WriteState::Pending(_)))
     }
 
     fn is_current(&self, group: &Group, address: SessionAddress, number: u64) -> bool {
@@ -91,7 +88,7 @@ impl Writes {
     /// Whether write `number` is the writer's, and is neither stale nor a repetition.
     pub fn is_new(&self, group: &Group, address: SessionAddress, number: u64) -> bool {
         self.is_current(group, address, number)
-            && !self.results.contains_key(&number)
+            && !self.results.contains_key(number)
             && !self.is_compacted(number)
     }
 
@@ -102,11 +99,11 @@ impl Writes {
     /// Returns whether another result fits.
     fn make_room(&mut self) -> bool {
         if self.results.len() + self.written.len() >= MAX_RESULT_COUNT {
-            let is_written = |number: &u64, state: &mut WriteState| {
+            let is_written = |number: u64, state: &WriteState| {
                 number.is_multiple_of(2) && matches!(state, WriteState::Finished(Ok(_)))
             };
-            let numbers = self.results.extract_if(.., is_written).map(|(number, _)| number / 2);
-            self.written.extend(numbers.map(|half| half..half + 1));
+            let compact_result = |number, _| self.written.insert(number / 2..number / 2 + 1);
+            self.results.remove_where(0..u64::MAX, is_written, compact_result);
         }
         self.results.len() + self.written.len() < MAX_RESULT_COUNT
     }
@@ -126,9 +123,8 @@ impl Writes {
             return false;
         }
         self.watermark = self.watermark.max(watermark);
-        while let Some(first) = self.results.first_entry().filter(|first| *first.key() < watermark)
-        {
-            first.remove();
+        while self.results.get_first().is_some_and(|(first, _)| first < watermark) {
+            self.results.pop_first();
         }
         if self.written.first().is_some_and(|first| first.start < watermark / 2) {
             self.written.remove(0..watermark / 2);
@@ -137,16 +133,16 @@ impl Writes {
             self.replies.push_back((number, Ok(IoReply::Written), None));
             return false;
         }
-        let needs_room = number > self.watermark && !self.results.contains_key(&number);
+        let needs_room = number > self.watermark && !self.results.contains_key(number);
         if number < self.watermark || (needs_room && !self.make_room()) {
             return false;
         }
-        match self.results.get(&number) {
+        match self.results.get(number) {
             Some(WriteState::Finished(result)) => {
                 self.replies.push_back((number, result.clone(), None))
             }
             Some(WriteState::Pending(_)) => {}
-            None => return self.results.insert(number, WriteState::Pending(receipt)).is_none(),
+            None => return self.results.insert(number, WriteState::Pending(receipt)),
         }
         false
     }
@@ -165,12 +161,12 @@ impl Writes {
 
     /// Drops the requests that have no index, as if they were lost. A live frontend repeats them.
     pub fn drop_unstarted_writes(&mut self, reads: &mut Reads) {
-        reads.cancel_patches(&(0..u64::MAX), |number, _| _ = self.results.remove(&number));
-        self.queued.drain(..).for_each(|(number, _)| _ = self.results.remove(&number));
+        reads.cancel_patches(&(0..u64::MAX), |number, _| _ = self.results.remove(number));
+        self.queued.drain(..).for_each(|(number, _)| _ = self.results.remove(number));
     }
 
     pub fn finish_write(&mut self, number: u64, result: WriteResult) {
-        let receipt = self.results.get_mut(&number).and_then(|state| {
+        let receipt = self.results.get_mut(number).and_then(|state| {
             match std::mem::replace(state, WriteState::Finished(result.clone())) {
                 WriteState::Pending(receipt) => Some(receipt),
                 WriteState::Finished(_) => None,

@@ -7,7 +7,7 @@ use crate::{
     Member,
     context::Context,
     flow::Exchange,
-    gateway::controller::{ranking::choose_member, replication::Replication},
+    gateway::controller::{ranking::choose_reader, replication::Replication},
     timing::RETRANSMIT_INTERVAL,
 };
 
@@ -68,7 +68,7 @@ impl Hedging {
         read: &Read,
     ) -> Duration {
         let get_latency = |member: Member| context.latencies.get(member, Exchange::Read);
-        let alternative = choose_member(context, replication, Exchange::Read, &read.asked);
+        let alternative = choose_reader(context, replication, &read.asked);
         let (Some(&member), Some(alternative)) = (read.asked.last(), alternative) else {
             let timeouts = read.asked.iter().map(|member| get_latency(*member).get_timeout());
             return read.asked_at + timeouts.min().unwrap_or_default().max(RETRANSMIT_INTERVAL);
@@ -90,7 +90,7 @@ impl Hedging {
         read: &Read,
     ) -> Option<Duration> {
         let follower = replication.get_group().find_follower(*read.asked.last()?)?;
-        let alternative = choose_member(context, replication, Exchange::Read, &read.asked)?;
+        let alternative = choose_reader(context, replication, &read.asked)?;
         let requests = self.requests.iter().filter(|((_, member), _)| *member == alternative);
         let hedged_blocks: u64 = requests.map(|(_, request)| request.hedged_blocks).sum();
         let end = read.asked_at + get_loss_timeout(context);

@@ -2,6 +2,8 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
+use smallvec::SmallVec;
+
 use super::{
     changes::ChangeList,
     merge::{MergedRuns, find_run, has_equal_data, is_exact_cover, merge_runs},
@@ -46,7 +48,7 @@ pub(super) struct Read {
     pub config: Arc<VolumeConfig>,
     /// That of the proposed config. A reply counts only under the same one.
     pub snapshot_sequence: u64,
-    pub asked: Vec<Member>,
+    pub asked: SmallVec<[Member; 1]>,
     pub started_at: Duration,
     pub asked_at: Duration,
     replies: Vec<MemberReply>,
@@ -77,7 +79,7 @@ impl Read {
             query,
             config,
             snapshot_sequence,
-            asked: Vec::new(),
+            asked: SmallVec::new(),
             started_at: context.now,
             asked_at: context.now,
             replies: Vec::new(),

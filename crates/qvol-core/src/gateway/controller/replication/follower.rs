@@ -2,9 +2,10 @@
 
 use std::{ops::Range, time::Duration};
 
-use rangemap::RangeSet;
-
-use super::send_window::{SendWindow, get_buffer_limit};
+use super::{
+    index_set::IndexSet,
+    send_window::{SendWindow, get_buffer_limit},
+};
 use crate::{
     ConfigVersion, LogIndex, Member, MemberState, ReplicaReply, ReplicaReport,
     context::Context,
@@ -39,7 +40,7 @@ pub(crate) struct Follower {
     /// Since when the member has refused this epoch for a higher promise.
     pub(super) refused_since: Option<Duration>,
     /// Uncommitted indexes that are durable on the member.
-    pub(super) acknowledged: RangeSet<LogIndex>,
+    pub(super) acknowledged: IndexSet,
     /// While set, new entries are not sent unless the quorum needs them.
     pub(super) skipped_until: Option<Duration>,
     /// The member is stale until it reports being complete through this index.
@@ -62,7 +63,7 @@ impl Follower {
             is_lost: false,
             intact_period: None,
             refused_since: None,
-            acknowledged: RangeSet::new(),
+            acknowledged: IndexSet::default(),
             skipped_until: None,
             missed_index: commit_index,
             window: SendWindow::default(),
@@ -119,13 +120,13 @@ impl Follower {
     }
 
     pub(super) fn has_acknowledged(&self, index: LogIndex) -> bool {
-        self.acknowledged.contains(&index)
+        self.acknowledged.contains(index)
     }
 
     /// What the member has acknowledged may be gone.
     pub(super) fn record_loss(&mut self, commit_index: LogIndex) {
         self.rewind(commit_index);
-        self.acknowledged.clear();
+        self.acknowledged = IndexSet::default();
         (self.is_lost, self.config_version) = (true, ConfigVersion::default());
     }
 
@@ -158,20 +159,25 @@ impl Follower {
     }
 
     pub fn is_reachable(&self, context: &Context) -> bool {
-        self.is_heard_within(context, context.latencies.get_failure_timeout(self.member))
+        self.is_heard_within(context, Duration::MAX)
     }
 
     /// As [`Self::is_reachable`], but a long `failure_timeout` excuses only `MAX_QUORUM_SILENCE`.
     pub(super) fn is_responsive(&self, context: &Context) -> bool {
-        let timeout = context.latencies.get_failure_timeout(self.member);
-        self.is_heard_within(context, timeout.min(MAX_QUORUM_SILENCE))
+        self.is_heard_within(context, MAX_QUORUM_SILENCE)
     }
 
-    fn is_heard_within(&self, context: &Context, timeout: Duration) -> bool {
-        let timeout = get_lease_duration(timeout, self.is_idle);
+    /// Whether the member has answered within its failure timeout, and within `max_timeout`.
+    fn is_heard_within(&self, context: &Context, max_timeout: Duration) -> bool {
+        let Some(heard_at) = self.heard_at else { return false };
+        let is_within = |timeout: Duration| {
+            context.now < heard_at + get_lease_duration(timeout.min(max_timeout), self.is_idle)
+        };
+        // No member's timeout is below the setting, which spares most calls the lookup.
         !self.is_lost
             && self.refused_since.is_none()
-            && self.heard_at.is_some_and(|at| context.get_elapsed(at) < timeout)
+            && (is_within(context.settings.failure_timeout)
+                || is_within(context.latencies.get_failure_timeout(self.member)))
     }
 
     /// Does not count the time in which no answer was due as silence.
@@ -230,7 +236,8 @@ impl Follower {
 
     /// Whether the volume's writes wait for room in the member's buffer.
     pub(super) fn is_blocking(&self, context: &Context) -> bool {
-        self.is_following()
+        self.is_buffering()
+            && self.is_following()
             && self.window.is_blocking(get_buffer_limit(context.buffering_volumes.len()))
     }
 
@@ -239,7 +246,8 @@ impl Follower {
     /// waits keeps the quorum busy, which would explain the holds of the others.
     pub(super) fn is_new_bottleneck(&self, context: &Context) -> bool {
         let is_new = |at| at > self.fell_behind_at && context.get_elapsed(at) < SKIP_DURATION;
-        self.is_following()
+        self.is_buffering()
+            && self.is_following()
             && self.window.exceeds_usual_buffer(get_buffer_limit(context.buffering_volumes.len()))
             && context.latencies.find_bottleneck_time(self.member).is_some_and(is_new)
     }
@@ -284,7 +292,7 @@ impl Follower {
     pub(super) fn record_ack(&mut self, indexes: Range<LogIndex>, now: Duration) {
         if !indexes.is_empty() {
             self.window.record_ack(indexes.clone(), now);
-            self.acknowledged.insert(indexes);
+            self.acknowledged.insert_range(indexes);
         }
     }
 

@@ -4,6 +4,7 @@ mod bottleneck;
 mod deferral;
 mod follower;
 mod group;
+mod index_set;
 mod log;
 mod send_window;
 #[cfg(test)]
@@ -493,7 +494,7 @@ impl Replication {
         let commit_index = self.log.get_commit_index();
         if commit_index > old_commit_index {
             for follower in self.group.get_followers_mut() {
-                follower.acknowledged.remove(0..commit_index + 1);
+                follower.acknowledged.remove_through(commit_index);
             }
         }
         commit_index > old_commit_index

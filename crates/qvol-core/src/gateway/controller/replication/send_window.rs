@@ -1,10 +1,10 @@
 //! The entries that one member has not acknowledged: those within its credit are in flight, and
 //! the rest wait in a bounded buffer. See `docs/flow-control.md`.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use super::log::MAX_UNCOMMITTED_BYTES;
-use crate::{Credit, Entry, LogIndex, ReplicaReport};
+use crate::{Credit, Entry, LogIndex, ReplicaReport, flow::SequenceMap};
 
 /// The buffers of all of a gateway's volumes together. A volume's members share their entries.
 const TOTAL_BUFFER_BYTES: usize = 128 << 20;
@@ -26,9 +26,9 @@ struct SentEntry {
 #[derive(Clone, Debug, Hash)]
 pub(super) struct SendWindow {
     credit: Credit,
-    in_flight: BTreeMap<LogIndex, SentEntry>,
+    in_flight: SequenceMap<SentEntry>,
     in_flight_bytes: usize,
-    buffer: BTreeMap<LogIndex, Entry>,
+    buffer: SequenceMap<Entry>,
     buffer_bytes: usize,
     /// How full the buffer may be since the member was late. It falls as the member catches up.
     pause_bytes: usize,
@@ -48,9 +48,9 @@ impl Default for SendWindow {
         Self {
             // For recovered entries, which follow the config without waiting for its answer.
             credit: Credit { bytes: MAX_UNCOMMITTED_BYTES as u32, ..Credit::default() },
-            in_flight: BTreeMap::new(),
+            in_flight: SequenceMap::default(),
             in_flight_bytes: 0,
-            buffer: BTreeMap::new(),
+            buffer: SequenceMap::default(),
             buffer_bytes: 0,
             pause_bytes: 0,
             is_buffer_kept_open: false,
@@ -112,16 +112,17 @@ impl SendWindow {
 
     /// Returns the lowest index that is in flight or buffered.
     pub fn get_first_index(&self) -> Option<LogIndex> {
-        self.in_flight.keys().take(1).chain(self.buffer.keys().take(1)).min().copied()
+        let first_buffered = self.buffer.get_first().map(|(index, _)| index);
+        self.get_first_in_flight().map(|(index, _)| index).into_iter().chain(first_buffered).min()
     }
 
     /// Returns the lowest index in flight, and when it was sent.
     pub fn get_first_in_flight(&self) -> Option<(LogIndex, Duration)> {
-        self.in_flight.first_key_value().map(|(index, sent)| (*index, sent.sent_at))
+        self.in_flight.get_first().map(|(index, sent)| (index, sent.sent_at))
     }
 
     pub fn get_sent_at(&self, index: LogIndex) -> Option<Duration> {
-        self.in_flight.get(&index).map(|sent| sent.sent_at)
+        self.in_flight.get(index).map(|sent| sent.sent_at)
     }
 
     pub fn get_advanced_at(&self) -> Duration {
@@ -131,17 +132,17 @@ impl SendWindow {
     /// Whether entry `index` is buffered, or may have been on its way or queued until `min_time`.
     pub fn is_pending(&self, index: LogIndex, min_time: Duration) -> bool {
         let is_recent = |sent: &SentEntry| sent.sent_at.max(self.advanced_at) >= min_time;
-        self.buffer.contains_key(&index) || self.in_flight.get(&index).is_some_and(is_recent)
+        self.buffer.contains_key(index) || self.in_flight.get(index).is_some_and(is_recent)
     }
 
     /// Returns `entry` if it is to be sent now, as a repetition or within the credit, or buffers it.
     pub fn push_entry(&mut self, entry: Entry, now: Duration) -> Option<Entry> {
-        if self.has_credit() || self.in_flight.contains_key(&entry.index) {
+        if self.has_credit() || self.in_flight.contains_key(entry.index) {
             return Some(self.record_sent(entry, now));
         }
         self.is_buffer_kept_open &= self.is_buffering();
         let bytes = entry.get_credit_bytes();
-        if self.buffer.insert(entry.index, entry).is_none() {
+        if self.buffer.insert(entry.index, entry) {
             self.buffer_bytes += bytes;
         }
         None
@@ -159,7 +160,7 @@ impl SendWindow {
             self.acknowledged_at = now;
         }
         let bytes = entry.get_credit_bytes();
-        if self.in_flight.insert(entry.index, SentEntry { bytes, sent_at: now }).is_none() {
+        if self.in_flight.insert(entry.index, SentEntry { bytes, sent_at: now }) {
             self.in_flight_bytes += bytes;
         }
         entry
@@ -202,16 +203,17 @@ impl SendWindow {
     /// Drops the entries that wait for credit. Returns their highest index, or 0.
     pub fn clear_buffer(&mut self) -> LogIndex {
         self.buffer_bytes = 0;
-        std::mem::take(&mut self.buffer).pop_last().map_or(0, |(index, _)| index)
+        std::mem::take(&mut self.buffer).iter().next_back().map_or(0, |(index, _)| index)
     }
 
     /// Stops sending `indexes`, and waiting for them. Returns the bytes that were in flight.
     pub fn forget_entries(&mut self, indexes: Range<LogIndex>) -> usize {
-        for (_, entry) in self.buffer.extract_if(indexes.clone(), |_, _| true) {
-            self.buffer_bytes -= entry.get_credit_bytes();
+        if self.is_buffering() {
+            let release_entry = |_, entry: Entry| self.buffer_bytes -= entry.get_credit_bytes();
+            self.buffer.remove_where(indexes.clone(), |_, _| true, release_entry);
         }
-        let sent = self.in_flight.extract_if(indexes, |_, _| true);
-        let bytes = sent.map(|(_, sent)| sent.bytes).sum();
+        let mut bytes = 0;
+        self.in_flight.remove_where(indexes, |_, _| true, |_, sent| bytes += sent.bytes);
         self.in_flight_bytes -= bytes;
         bytes
     }

@@ -86,6 +86,11 @@ impl LatencyEstimator {
         (self.mean_nanos / MIN_TIMEOUT_NANOS).checked_ilog(4).filter(|_| now < self.fresh_until)
     }
 
+    /// Whether this peer is slow enough to leave it for `other`, even if that costs more CPU.
+    pub fn is_much_slower(&self, other: &Self) -> bool {
+        self.mean_nanos > 2 * other.mean_nanos + MIN_TIMEOUT_NANOS
+    }
+
     pub fn get_replied_at(&self) -> Option<Duration> {
         self.replied_at
     }

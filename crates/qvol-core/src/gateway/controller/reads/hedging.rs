@@ -7,7 +7,10 @@ use crate::{
     Member,
     context::Context,
     flow::Exchange,
-    gateway::controller::{ranking::choose_reader, replication::Replication},
+    gateway::controller::{
+        ranking::{choose_reader, find_remote_floor},
+        replication::Replication,
+    },
     timing::RETRANSMIT_INTERVAL,
 };
 
@@ -74,6 +77,11 @@ impl Hedging {
             return read.asked_at + timeouts.min().unwrap_or_default().max(RETRANSMIT_INTERVAL);
         };
         let mut delay = get_latency(member).get_hedge_delay(&get_latency(alternative));
+        if member.node == context.id {
+            // A remote member that has had no read would otherwise count as instant.
+            let floor = find_remote_floor(context, replication);
+            delay = delay.max(get_latency(member).get_hedge_delay(&floor));
+        }
         // A member that does not even confirm from memory is not waiting for its disk.
         let confirmation = context.latencies.get(member, Exchange::Confirm);
         if confirmation.is_late(context.now) {

@@ -16,6 +16,11 @@ use crate::{
     paths::PathFault,
 };
 
+/// In a restart storm, nearly every hint is right, and nearly every volume has yet to elect a controller.
+const STORM_SEARCH_POSTPONEMENT: Duration = Duration::from_secs(6);
+/// A host that is overloaded within this time of its start takes the whole fleet to be starting.
+const RESTART_STORM_DURATION: Duration = Duration::from_secs(30);
+
 /// What waits for an exact time. Everything else runs at the next tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Timer {
@@ -170,12 +175,22 @@ impl Context {
         self.now.saturating_sub(since)
     }
 
+    /// Whether replies are most likely late for lack of CPU. See `journal/restart-storm.md`.
+    pub fn is_in_restart_storm(&self) -> bool {
+        self.is_overloaded && self.now < RESTART_STORM_DURATION
+    }
+
+    /// Returns how much longer than usual the hints have to lead to a controller, before a search starts.
+    pub fn get_search_postponement(&self) -> Duration {
+        if self.is_in_restart_storm() { STORM_SEARCH_POSTPONEMENT } else { Duration::ZERO }
+    }
+
     /// Asks the route's nodes where the volume is, and all hosts once that leads to no controller.
     pub fn locate_volume(&mut self, volume: VolumeId) {
         if self.routes.get(volume).is_none_or(|route| route.is_deleted) {
             return;
         }
-        if self.routes.record_wait(volume, self.now) {
+        if self.routes.record_wait(volume, self.get_search_postponement(), self.now) {
             self.searches.request_target(SearchTarget::Volume(volume), self.now);
         }
         self.ask_route(volume);

@@ -117,12 +117,12 @@ impl Routes {
     }
 
     /// Records that a caller still needs a controller. Returns whether its hints may all be outdated.
-    pub fn record_wait(&mut self, volume: VolumeId, now: Duration) -> bool {
+    pub fn record_wait(&mut self, volume: VolumeId, postponement: Duration, now: Duration) -> bool {
         let Some(route) = self.by_volume.get_mut(&volume) else { return false };
         let wait = route.wait.filter(|(_, last_at)| now < *last_at + MAX_LOCATE_INTERVAL);
         let since = wait.map_or(now, |(since, _)| since);
         route.wait = Some((since, now));
-        now >= since + SEARCH_DELAY
+        now >= since + SEARCH_DELAY + postponement
     }
 
     /// As [`Self::add_hint`], and new nodes may be asked at once.

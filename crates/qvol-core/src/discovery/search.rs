@@ -53,6 +53,8 @@ const DUPLICATE_WINDOW: Duration = Duration::from_secs(5);
 const MAX_HOP_COUNT: u8 = 16;
 /// A broadcast reaches every host of a fleet of thousands within this many hops.
 const TYPICAL_HOP_COUNT: u32 = 4;
+/// A hop waits for a CPU several times, and for the longer tick of an overloaded host.
+const HOP_DELAY_FACTOR: u32 = 4;
 /// Anything beyond these limits is dropped, and repeated by its sender.
 const MAX_TARGET_COUNT: usize = 4096;
 const MAX_FRONTENDS_PER_TARGET: usize = 16;
@@ -79,10 +81,33 @@ pub struct Broadcast {
     pub origin: NodeId,
     pub token: u64,
     /// The origin's record, if it has changed recently.
+    #[serde(with = "host_as_json")]
     pub host: Option<HostInfo>,
     pub targets: Vec<SearchTarget>,
     /// The node that asks, which is the origin or a standalone frontend, and its checks.
     pub checks: Option<(NodeId, Vec<NameCheck>)>,
+}
+
+/// A broadcast's encoding has no field names, which a [`HostInfo`] needs in order to grow.
+mod host_as_json {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    use crate::HostInfo;
+
+    pub fn serialize<S: Serializer>(
+        host: &Option<HostInfo>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let text = host.as_ref().map(serde_json::to_string).transpose();
+        text.map_err(ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<HostInfo>, D::Error> {
+        let text = Option::<String>::deserialize(deserializer)?;
+        text.as_deref().map(serde_json::from_str).transpose().map_err(de::Error::custom)
+    }
 }
 
 impl Broadcast {
@@ -219,6 +244,8 @@ pub(crate) struct BroadcastGraph {
     /// The last batch, and its receivers. Neighbors that replace them get it too.
     last_batch: Option<(BroadcastBatch, BTreeSet<NodeId>)>,
     scheduling_delay: Duration,
+    /// See [`crate::context::Context::is_in_restart_storm`].
+    pub is_in_restart_storm: bool,
 }
 
 impl BroadcastGraph {
@@ -240,9 +267,14 @@ impl BroadcastGraph {
         (FORWARD_INTERVAL + self.scheduling_delay * FORWARD_DELAY_FACTOR).min(MAX_FORWARD_INTERVAL)
     }
 
-    /// Returns how long a host that is as busy as this one holds a broadcast at most.
+    /// A handshake waits for each hop of a check. In a restart storm, it waits for an election anyway.
+    fn get_check_forward_interval(&self) -> Duration {
+        if self.is_in_restart_storm { self.get_forward_interval() } else { FORWARD_INTERVAL }
+    }
+
+    /// Returns how long a host that is as busy as this one holds a check at most.
     pub fn estimate_hop_time(&self) -> Duration {
-        self.get_forward_interval() + SLOW_TICK
+        self.get_check_forward_interval() + SLOW_TICK + self.scheduling_delay * HOP_DELAY_FACTOR
     }
 
     /// Whether a broadcast that this node queued at `queued_at` has had the time to reach every host.
@@ -309,7 +341,7 @@ impl BroadcastGraph {
             return false;
         }
         let since = *self.silent_since.get_or_insert(now);
-        // A check follows an answer of a volume's member, so handshakes do complete.
+        // A handshake waits for a check, which is not repeated.
         let may_widen = now >= FIRST_WIDENING_TIME || self.list_last_checks().next().is_some();
         let is_due = may_widen && now >= since + self.get_widening_interval();
         if is_due {
@@ -352,7 +384,10 @@ impl BroadcastGraph {
         if self.last_batch.take_if(|_| age > DUPLICATE_WINDOW).is_some() {
             (self.widening_count, self.silent_since) = (0, None);
         }
-        if self.queue.is_empty() || age < self.get_forward_interval() {
+        let has_check = self.queue.iter().any(|(broadcast, _)| broadcast.checks.is_some());
+        let interval =
+            if has_check { self.get_check_forward_interval() } else { self.get_forward_interval() };
+        if self.queue.is_empty() || age < interval {
             return None;
         }
         let responsive_count = self.count_responsive_neighbors() as u64;
@@ -424,6 +459,24 @@ mod tests {
             searches.start_round(None, graph.get_round_postponement(), now)
         });
         rounds.map(|(_, targets)| targets).collect()
+    }
+
+    #[test]
+    fn starved_host_delays_a_check_only_in_a_restart_storm() {
+        for is_in_restart_storm in [false, true] {
+            let mut graph = BroadcastGraph { is_in_restart_storm, ..Default::default() };
+            graph.set_scheduling_delay(from_millis(25));
+            let is_forwarded = [(0, true), (100, false), (101, true)].map(|(token, has_check)| {
+                let (origin, targets) = (NodeId(1), Vec::new());
+                let checks = has_check.then_some((origin, Vec::new()));
+                graph.enqueue_broadcast(
+                    &Broadcast { origin, token, host: None, targets, checks }.into(),
+                    0,
+                );
+                graph.take_batch(from_millis(token)).is_some()
+            });
+            assert_eq!(is_forwarded, [true, false, !is_in_restart_storm]);
+        }
     }
 
     #[test]

@@ -13,6 +13,7 @@ use std::{
 use super::Gateway;
 use crate::{
     Broadcast, MAX_NAME_CHECK_COUNT, Message, NameCheck, NameCheckAnswer, NodeId, VolumeLocation,
+    context::Context,
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
 
@@ -25,6 +26,8 @@ const ANSWER_DELAY_FACTOR: u32 = 16;
 const REPEAT_INTERVAL: Duration = from_millis(150);
 /// A round that ended longer ago than this is repeated for a lookup that still needs it.
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
+/// In a restart storm, a broadcast round starts before its volumes serve.
+const STORM_RESULT_LIFETIME: Duration = Duration::from_secs(8);
 /// A standalone frontend has this many connected hosts broadcast for it, and one other.
 const CONNECTED_HOST_COUNT: usize = 2;
 
@@ -56,6 +59,10 @@ pub(super) struct NameChecks {
 }
 
 impl NameChecks {
+    pub fn is_broadcast(context: &Context) -> bool {
+        context.directory.get_catalog().hosts.len() > MAX_DIRECT_HOST_COUNT
+    }
+
     /// Returns the token of the round that will carry `check`. A new round gets `unused_token`.
     pub fn add_check(&mut self, check: NameCheck, unused_token: u64) -> u64 {
         let open_round = self.rounds.last_key_value().filter(|(_, round)| {
@@ -79,8 +86,10 @@ impl Gateway {
     /// Sends the rounds that are due, and completes those that have nothing left to wait for.
     pub(super) fn advance_name_checks(&mut self) {
         let (now, mut rounds) = (self.context.now, std::mem::take(&mut self.name_checks.rounds));
-        rounds.retain(|_, round| round.completed_at.is_none_or(|at| now < at + RESULT_LIFETIME));
-        let is_direct = self.context.directory.get_catalog().hosts.len() <= MAX_DIRECT_HOST_COUNT;
+        let is_direct = !NameChecks::is_broadcast(&self.context);
+        let is_early = !is_direct && self.context.is_in_restart_storm();
+        let lifetime = if is_early { STORM_RESULT_LIFETIME } else { RESULT_LIFETIME };
+        rounds.retain(|_, round| round.completed_at.is_none_or(|at| now < at + lifetime));
         let hop_time = self.broadcast_graph.estimate_hop_time();
         let may_broadcast = self.name_checks.broadcast_at.is_none_or(|at| now >= at + hop_time);
         for (&token, round) in rounds.iter_mut().filter(|(_, it)| it.completed_at.is_none()) {
@@ -147,7 +156,7 @@ impl Gateway {
     pub(super) fn probe_failed_links(&mut self) {
         let context = &mut self.context;
         let hosts = context.directory.get_catalog().hosts.clone();
-        if hosts.len() <= MAX_DIRECT_HOST_COUNT
+        if !NameChecks::is_broadcast(context)
             && context.now >= self.name_checks.probed_at + RETRANSMIT_INTERVAL
         {
             self.name_checks.probed_at = context.now;

@@ -32,6 +32,8 @@ const PROBE_TIMEOUT: Duration = from_millis(250);
 const STORE_TIMEOUT: Duration = from_millis(500);
 /// A candidate's hosts are asked in each lease interval, and one answer may be lost.
 const CONFIRMATION_LIFETIME: Duration = LEASE_INTERVAL.saturating_mul(3);
+/// An older answer of the store is not used for a check.
+const STORE_ANSWER_LIFETIME: Duration = from_millis(750);
 /// Outlasts an election, and the lease of a member that has missed its volume's deletion.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the store has to make a query to all hosts unnecessary, by the cost of that query.
@@ -262,7 +264,21 @@ impl Resolution {
         let is_overdue = serving.is_empty() && now >= self.started_at + HINT_TIMEOUT;
         if is_overdue || self.contested_at.is_some() {
             self.ask_store(context);
-            context.searches.request_target(self.get_search_target(), now);
+            if !is_overdue
+                || now >= self.started_at + HINT_TIMEOUT + context.get_search_postponement()
+            {
+                context.searches.request_target(self.get_search_target(), now);
+            }
+        }
+        // A broadcast then takes seconds, which can pass while the volume elects its controller.
+        if context.is_in_restart_storm()
+            && self.selector.id.is_none()
+            && self.check.is_none()
+            && NameChecks::is_broadcast(context)
+            && let Some(config) =
+                candidates.keys().find_map(|it| context.routes.get(*it)?.config.clone())
+        {
+            self.check_name(context, &config, checks);
         }
         if let [config] = &serving[..]
             && !self.has_other_owner(context, config, candidates.keys())
@@ -302,7 +318,7 @@ impl Resolution {
             let token = checks.add_check(config.into(), context.allocate_token());
             self.check = Some((config.volume, token));
             // An answer from before the volume served may be hours old.
-            let is_old = |(_, at): &mut (_, Duration)| context.now > *at + CONFIRMATION_LIFETIME;
+            let is_old = |(_, at): &mut (_, Duration)| context.now > *at + STORE_ANSWER_LIFETIME;
             if let Some((stored, _)) = self.lookup.stored.take_if(is_old) {
                 self.lookup.store_asked_at = None;
                 if let StoredName::Present(location) = stored {

@@ -1,4 +1,4 @@
-//! The frames of the I/O path, which are too frequent for field names. Each has a kind of its own, and
+//! The frames of the I/O path and the broadcasts, which are too frequent for field names. Each has a kind of its own, and
 //! its body is postcard: the fields in the order of the table below.
 //!
 //! A row grows only at its end. A reader ignores bytes after the fields that it knows, and reads the
@@ -10,7 +10,7 @@ use std::io::Write;
 use postcard::{Error, de_flavors::Flavor, ser_flavors::Size};
 use qvol_core::{
     ControllerMessage, FrontendMessage,
-    Message::{FromReplica, ToController, ToFrontend, ToReplica},
+    Message::{Broadcasts, FromReplica, ToController, ToFrontend, ToReplica},
     ReplicaReply, ReplicaRequest, Weight,
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -73,6 +73,7 @@ define_message_kinds! {
         [ToController(address, FrontendMessage::Write { number, watermark, write, share })]
     34 (address, number, result):
         [ToFrontend(address, ControllerMessage::Reply { number, result })]
+    48 (batch): [Broadcasts(batch)]
 }
 
 /// Returns `None` if `frame` has no compact form.

@@ -125,6 +125,7 @@ the [manual](../README.md#documentation) describes the present.
 - [The comparison's first full runs](peer-results.md)
 - [The fleet simulation, and what it changed](fleet-simulation.md)
 - [The storm and the herd on one machine](one-machine-fleet.md)
+- [Less work in a restart of the whole fleet](restart-storm.md)
 - [The fleet on separate machines](separate-machines.md)
 
 ## Testing

@@ -210,6 +210,12 @@ impl Controller {
                 let result = MemberResult { member, token, is_complete, result, snapshot_sequence };
                 reads.handle_result(context, replication, result);
                 self.finish_patches(context);
+                // On a slow link, the confirmation and the frontend's probe wait behind the data.
+                // The silence would cause an early failover.
+                if let Some(session) = self.reads.find_probing_session(context, &self.confirmations)
+                {
+                    self.send_status(context, session);
+                }
             }
             Some(ReplicaReply::DiscardChecked { token, is_accepted }) => {
                 self.writes.space_checks.handle_discard_check(member, token, is_accepted)

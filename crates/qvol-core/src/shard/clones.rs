@@ -7,10 +7,11 @@ use super::{
     acceptor::Replica,
     context::Context,
     disk::{Disk, QueryOwner},
+    images::ReadableTree,
 };
 use crate::{
-    BLOCK_BYTES, BlockContent, BlockRun, Difference, Extent, Image, Query, QueryResult, ReplicaId,
-    Storage, StorageError, Weight,
+    BLOCK_BYTES, BlockContent, BlockRun, Difference, Extent, Image, Query, QueryResult, Storage,
+    StorageError, Weight,
 };
 
 type QueryOutcome = Result<QueryResult, StorageError>;
@@ -23,7 +24,7 @@ pub(super) struct CloneRead {
     weight: Weight,
     first_block: u64,
     /// The clone's result, with the image's tree that is being read.
-    partial: Option<(QueryResult, ReplicaId)>,
+    partial: Option<(QueryResult, ReadableTree)>,
 }
 
 impl Replica {
@@ -82,18 +83,23 @@ impl CloneRead {
         disk: &mut Disk<impl Storage>,
         outcome: QueryOutcome,
     ) -> Option<(QueryOwner, QueryOutcome)> {
-        let current_tree = disk.images.find_tree(&self.image);
+        let current_tree = disk.images.find_readable_tree(&self.image);
         let (own, base) = match (self.partial.take(), outcome) {
-            // A damaged tree answers too, and may show a lost block as unwritten.
             (Some((own, tree)), _) if current_tree != Some(tree) => (own, None),
             (Some((own, _)), Err(StorageError::Unavailable)) => (own, None),
             (_, Err(error)) => return Some((self.owner, Err(error))),
-            (Some((own, _)), Ok(base)) => (own, Some(base)),
+            (Some((own, tree)), Ok(base)) if tree.is_whole => (own, Some(base)),
+            // A damaged tree may show a lost block as a hole. Its data has passed the checksums.
+            (Some((own, _)), Ok(QueryResult::Blocks(mut runs))) => {
+                runs.retain(|run| run.get_data().is_some());
+                (own, Some(QueryResult::Blocks(runs)))
+            }
+            (Some((own, _)), Ok(_)) => (own, None),
             (None, Ok(own)) => match current_tree.zip(self.build_image_query(&own)) {
                 Some((tree, query)) => {
                     let weight = self.weight;
                     self.partial = Some((own, tree));
-                    disk.start_query(context, tree, weight, query, QueryOwner::Clone(self));
+                    disk.start_query(context, tree.id, weight, query, QueryOwner::Clone(self));
                     return None;
                 }
                 None => (own, None),

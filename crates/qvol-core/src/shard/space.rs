@@ -50,9 +50,9 @@ impl Replicas {
             }
         }
         // The clones of one image share its copy.
-        let missing = images.into_iter().filter(|image| disk.images.find_tree(image).is_none());
+        let get_uncopied_bytes = |image| disk.images.get_uncopied_bytes(&disk.storage, image);
         let image_bytes =
-            BTreeMap::from_iter(missing.map(|it| (it.get_id(), it.content.data_bytes)));
+            BTreeMap::from_iter(images.into_iter().map(|it| (it.get_id(), get_uncopied_bytes(it))));
         (image_bytes.into_values().chain([request.required_bytes]))
             .fold(needed_bytes, u64::saturating_add)
             .saturating_sub(space.free_bytes)

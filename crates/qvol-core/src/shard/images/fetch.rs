@@ -262,13 +262,18 @@ impl Fetch {
         result: CallResult,
     ) {
         if let Ok(Reply::Images(report)) = &result {
-            for (slot, _) in report.copies.iter().filter(|(_, copy)| copy.content.is_some()) {
+            for (slot, copy) in report.copies.iter().filter(|(_, copy)| copy.content.is_some()) {
                 let holder = Endpoint::shard(from, *slot);
                 if holder != context.get_endpoint() && !self.found_sources.contains(&holder) {
-                    self.found_sources.insert(0, holder);
-                    self.found_sources.truncate(MAX_IMAGE_SOURCE_COUNT);
-                    (self.source_index, self.ready_at) =
-                        (self.preferred_sources.len(), context.now);
+                    // Many holders that lack the same block must not displace the one that has it.
+                    self.found_sources.truncate(MAX_IMAGE_SOURCE_COUNT - 1);
+                    let is_intact = copy.corrupt_block_count == 0;
+                    let index = if is_intact { 0 } else { self.found_sources.len() };
+                    self.found_sources.insert(index, holder);
+                    if is_intact {
+                        (self.source_index, self.ready_at) =
+                            (self.preferred_sources.len(), context.now);
+                    }
                 }
             }
             return;

@@ -58,8 +58,11 @@ pub(super) struct ImageRecord {
     /// `None` until some disk has the whole image.
     content: Option<ImageContent>,
     stage: Stage,
-    /// When a replica last named it or a publication asked for it, in seconds since 1970.
+    /// When a replica last named it or another disk asked for it, in seconds since 1970.
     used_at: u64,
+    /// Their repair keeps the other holders from freeing their copies, so a restart must resume it.
+    #[serde(default)]
+    corrupt_blocks: RangeSet<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -68,7 +71,7 @@ struct StoredImage {
     record: ImageRecord,
     /// Whether the change to [`Stage::Whole`] is durable.
     is_durable: bool,
-    /// A restart forgets them, and a read or the scrub finds them again.
+    /// The record lags by at most a tick.
     corrupt_blocks: RangeSet<u64>,
     /// As of the last tick.
     replica_count: usize,
@@ -78,7 +81,11 @@ struct StoredImage {
 
 impl StoredImage {
     fn new(tree: ReplicaId, record: ImageRecord, now: Duration) -> Self {
-        let corrupt_blocks = RangeSet::new();
+        // A suspect tree is scrubbed at once, unless it has some.
+        let corrupt_blocks = match record.stage {
+            Stage::Suspect => RangeSet::new(),
+            _ => record.corrupt_blocks.clone(),
+        };
         Self { tree, record, is_durable: true, corrupt_blocks, replica_count: 0, used_at: now }
     }
 
@@ -111,7 +118,8 @@ impl StoredImage {
         }
     }
 
-    fn save(&self, storage: &mut impl Storage) {
+    fn save(&mut self, storage: &mut impl Storage) {
+        self.record.corrupt_blocks.clone_from(&self.corrupt_blocks);
         save_record(storage, RecordKey::Image(self.tree), &self.record);
     }
 
@@ -130,6 +138,13 @@ impl StoredImage {
             replica_count: self.replica_count,
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct ReadableTree {
+    pub id: ReplicaId,
+    /// If not, a hole may be a lost block.
+    pub is_whole: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -162,6 +177,32 @@ impl Images {
     pub fn find_tree(&self, image: &Image) -> Option<ReplicaId> {
         let stored = self.by_id.get(&image.get_id())?;
         (stored.is_usable() && stored.record.content == Some(image.content)).then_some(stored.tree)
+    }
+
+    /// Also returns the tree of a damaged copy, whose data may be the last. The same rule applies.
+    pub fn find_readable_tree(&self, image: &Image) -> Option<ReadableTree> {
+        let stored = self.by_id.get(&image.get_id())?;
+        (!stored.is_partial() && stored.record.content == Some(image.content))
+            .then_some(ReadableTree { id: stored.tree, is_whole: stored.is_usable() })
+    }
+
+    /// Returns the disk space that a whole copy of `image` would take beyond the existing one.
+    pub fn get_uncopied_bytes(&self, storage: &impl Storage, image: &Image) -> u64 {
+        let stored = self.by_id.get(&image.get_id());
+        let copied_bytes = stored.map_or(0, |it| storage.get_allocated_bytes(it.tree));
+        match self.find_tree(image) {
+            Some(_) => 0,
+            None => image.content.data_bytes.saturating_sub(copied_bytes),
+        }
+    }
+
+    fn save_corrupt_blocks(&mut self, storage: &mut impl Storage) {
+        for stored in self.by_id.values_mut() {
+            if stored.corrupt_blocks != stored.record.corrupt_blocks {
+                stored.save(storage);
+                storage.request_sync();
+            }
+        }
     }
 
     /// Has `blocks` of the image repaired from another holder.
@@ -216,9 +257,15 @@ impl Images {
         (storage.create_replica(tree))
             .map_err(|error| CallError::Refused(format!("host {host}: {error}")))?;
         storage.commit_entries(tree, IMAGE_VERSION);
-        let (stage, used_at) = (Stage::EMPTY, context.unix_time);
-        let record = ImageRecord { origin, volume_nodes: Vec::new(), content, stage, used_at };
-        let stored = StoredImage::new(tree, record, context.now);
+        let record = ImageRecord {
+            origin,
+            volume_nodes: Vec::new(),
+            content,
+            stage: Stage::EMPTY,
+            used_at: context.unix_time,
+            corrupt_blocks: RangeSet::new(),
+        };
+        let mut stored = StoredImage::new(tree, record, context.now);
         stored.save(storage);
         self.by_id.insert(stored.record.origin.get_id(), stored);
         Ok(())

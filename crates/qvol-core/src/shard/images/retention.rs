@@ -26,6 +26,20 @@ pub(super) fn list_named_images(replicas: &Replicas) -> BTreeMap<ImageId, (&Imag
     named
 }
 
+impl Images {
+    /// The disk that asks may need the last copy of a block.
+    pub(super) fn record_use(
+        &mut self,
+        context: &Context,
+        storage: &mut impl Storage,
+        id: ImageId,
+    ) {
+        if let Some(stored) = self.by_id.get_mut(&id) {
+            stored.record_use(context, storage);
+        }
+    }
+}
+
 impl StoredImage {
     pub(super) fn record_use(&mut self, context: &Context, storage: &mut impl Storage) {
         self.used_at = context.now;
@@ -90,6 +104,8 @@ impl Retention {
                 }
             }
         }
+        // An unused image is a cache, which must not keep out a learner or a guest's write.
+        let lacks_space = storage.get_space().get_available_bytes(true) == 0;
         let mut freed = Vec::new();
         for (id, stored) in &mut images.by_id {
             stored.replica_count = named.get(id).map_or(0, |(_, count)| *count);
@@ -102,7 +118,7 @@ impl Retention {
                 continue;
             }
             let check = self.checks.entry(*id).or_default();
-            if check.is_deleted || stored.is_expired(context) {
+            if check.is_deleted || lacks_space || stored.is_expired(context) {
                 freed.push(*id);
             } else if context.now >= check.next_at {
                 let interval = unused_time.min(MAX_CHECK_INTERVAL) / 2;

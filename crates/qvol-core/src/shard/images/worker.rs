@@ -45,6 +45,7 @@ impl ImageWorker {
     ) {
         self.retention.tick(context, &mut disk.images, &mut disk.storage, replicas);
         self.scrubber.tick(context, disk);
+        disk.images.save_corrupt_blocks(&mut disk.storage);
         let images = &disk.images.by_id;
         for (id, stored) in images {
             // A partial copy that nobody needs waits for its publication to resume.
@@ -134,6 +135,7 @@ impl ImageWorker {
         self.wake();
         match message {
             ImageMessage::Read { token, read } => {
+                disk.images.record_use(context, &mut disk.storage, read.image);
                 self.source.add_request(context, from, token, read)
             }
             ImageMessage::Chunk { token, chunk } => {
@@ -141,11 +143,7 @@ impl ImageWorker {
                     fetch.handle_chunk(context, disk, throttle, token, chunk);
                 }
             }
-            ImageMessage::Keep(id) => {
-                if let Some(stored) = disk.images.by_id.get_mut(&id) {
-                    stored.record_use(context, &mut disk.storage);
-                }
-            }
+            ImageMessage::Keep(id) => disk.images.record_use(context, &mut disk.storage, id),
             ImageMessage::CallVolume { .. } => {}
         }
     }

@@ -8,16 +8,16 @@ use qvol_sim::{SECTORS_PER_BLOCK, VolumeIndex};
 
 use super::*;
 
-const CLONE: VolumeIndex = 1;
+pub(super) const CLONE: VolumeIndex = 1;
 /// The clone is larger than its image of 16 blocks.
 const CLONE_BLOCK_COUNT: u64 = 24;
 
-struct Fixture {
-    image: Image,
+pub(super) struct Fixture {
+    pub image: Image,
     /// Of the blocks X, Y and Z in the image.
-    values: [Value; 3],
+    pub values: [Value; 3],
     /// The clone's, on A.
-    writer: ClientIndex,
+    pub writer: ClientIndex,
 }
 
 #[track_caller]
@@ -31,7 +31,7 @@ fn run_volume_command(cluster: &mut Cluster, volume: VolumeIndex, action: Comman
     assert!(is_done, "{action:?} fails");
 }
 
-fn snapshot_volume(cluster: &mut Cluster, volume: VolumeIndex, name: &str) -> Snapshot {
+pub(super) fn snapshot_volume(cluster: &mut Cluster, volume: VolumeIndex, name: &str) -> Snapshot {
     run_volume_command(cluster, volume, build_create(name));
     cluster.get_config(volume).snapshots.list_snapshots().next_back().unwrap().clone()
 }
@@ -43,7 +43,20 @@ fn publish_volume(cluster: &mut Cluster, volume: VolumeIndex) -> Image {
         .expect("the image is published")
 }
 
-fn release_volume(cluster: &mut Cluster, volume: VolumeIndex, client: ClientIndex) {
+/// Gives `host` a copy from the holders, without the snapshot.
+#[track_caller]
+pub(super) fn spread_image(cluster: &mut Cluster, image: &Image, host: NodeIndex) {
+    let request = qvol_core::PublishRequest {
+        origin: image.origin.clone(),
+        volume_nodes: Vec::new(),
+        hosts: vec![cluster.get_node_id(host)],
+        host_count: 1,
+        accepts_fewer_hosts: false,
+    };
+    assert_eq!(cluster.publish_image(A, &request), Ok(image.clone()));
+}
+
+pub(super) fn release_volume(cluster: &mut Cluster, volume: VolumeIndex, client: ClientIndex) {
     cluster.disconnect_client(client);
     cluster.run_until(TIMEOUT, |world| {
         world.get_config(volume).writer.list_unfenced_records().next().is_none()
@@ -51,13 +64,13 @@ fn release_volume(cluster: &mut Cluster, volume: VolumeIndex, client: ClientInde
     cluster.run_for(from_millis(10));
 }
 
-fn delete_volume(cluster: &mut Cluster, volume: VolumeIndex) {
+pub(super) fn delete_volume(cluster: &mut Cluster, volume: VolumeIndex) {
     run_volume_command(cluster, volume, CommandAction::Delete(DeleteCondition::Unused));
     cluster.wait_until_replica_count(volume, 0);
 }
 
 /// The parent is overwritten and deleted before `scenario` starts.
-fn run_clone_scenario(scenario: impl Fn(&mut Cluster, Fixture)) {
+pub(super) fn run_clone_scenario(scenario: impl Fn(&mut Cluster, Fixture)) {
     for (seed, storage) in (0..4).zip(STORAGE_KINDS.into_iter().cycle()) {
         println!("seed {seed} on {storage:?}");
         let settings = Settings { replace_delay: from_millis(20_000), ..Settings::default() };
@@ -95,11 +108,11 @@ fn read_sectors(
     values
 }
 
-fn is_hole(cluster: &mut Cluster, client: ClientIndex, block: u64) -> bool {
+pub(super) fn is_hole(cluster: &mut Cluster, client: ClientIndex, block: u64) -> bool {
     read_sectors(cluster, client, Access::Extents, block)[0] == Some(0)
 }
 
-fn list_clone_voters(world: &World) -> Vec<NodeIndex> {
+pub(super) fn list_clone_voters(world: &World) -> Vec<NodeIndex> {
     world.get_config(CLONE).voters.iter().map(|it| world.get_node_index(it.node)).collect()
 }
 
@@ -209,7 +222,7 @@ fn full_disks_log_a_discard_of_the_images_data_and_none_of_its_holes() {
 }
 
 /// Restarts the nodes first, so that no WAL or cache has an intact copy.
-fn corrupt_images(cluster: &mut Cluster, nodes: &[NodeIndex], block: u64) {
+pub(super) fn corrupt_images(cluster: &mut Cluster, nodes: &[NodeIndex], block: u64) {
     for &node in nodes {
         assert!(cluster.shut_down(node));
         cluster.start_node(node);
@@ -390,14 +403,7 @@ fn each_generation_has_one_flat_image_and_needs_no_predecessor() {
 #[test]
 fn a_learner_copies_an_image_block_as_corrupt_and_repairs_it_once_a_holder_returns() {
     run_clone_scenario(|cluster, Fixture { image, values, .. }| {
-        let mut request = qvol_core::PublishRequest {
-            origin: image.origin.clone(),
-            volume_nodes: Vec::new(),
-            hosts: vec![cluster.get_node_id(E)],
-            host_count: 1,
-            accepts_fewer_hosts: false,
-        };
-        cluster.publish_image(A, &request).unwrap();
+        spread_image(cluster, &image, E);
         cluster.crash(E);
         corrupt_images(cluster, &[A, B, C], Y);
         let call = cluster.build_move(C, D);
@@ -419,9 +425,23 @@ fn a_learner_copies_an_image_block_as_corrupt_and_repairs_it_once_a_holder_retur
         // Only the disks of the clone keep the image of a deleted snapshot.
         cluster.run_for(20 * TIMEOUT);
         assert_eq!(Vec::from_iter((A..=E).filter(|it| cluster.has_image(*it, &image))), [A, B, D]);
-        request.hosts = vec![cluster.get_node_id(C)];
-        assert_eq!(cluster.publish_image(A, &request), Ok(image.clone()));
+        spread_image(cluster, &image, C);
         let call = HostCall::Image(qvol_core::ImageCall::Delete(image.get_id()));
         assert!(matches!(cluster.call_host(D, call), Err(CallError::Refused(_))));
+    });
+}
+
+#[test]
+fn a_disk_without_space_frees_only_the_images_that_no_clone_needs() {
+    run_clone_scenario(|cluster, Fixture { image, .. }| {
+        let snapshot = snapshot_volume(cluster, CLONE, "unused");
+        let unused = cluster.try_publish_image(E, CLONE, &snapshot, &[A, B], TIMEOUT).unwrap();
+        cluster.set_disk_conditions(A, DiskConditions { is_full: true, ..Default::default() });
+        cluster.run_for(5 * TIMEOUT);
+        assert!(cluster.has_image(A, &unused), "a new clone may be about to be placed on it");
+        cluster.run_for(2 * TIMEOUT);
+        assert_eq!([A, B].map(|node| cluster.has_image(node, &unused)), [false, true]);
+        assert!(cluster.find_image_tree(A, image.get_id()).is_some());
+        cluster.set_disk_conditions(A, DiskConditions::default());
     });
 }

@@ -5,6 +5,7 @@ mod commands;
 mod counterexamples;
 mod faults;
 mod images;
+mod last_image_copies;
 
 use qvol_core::{CommandAction, CommandOutcome, Snapshot};
 use qvol_sim::CallToken;

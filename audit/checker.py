@@ -41,6 +41,7 @@ class Checker:
         self.counts: Counter[str] = Counter()
         self.stalls = StallTracker()
         self.volumes: dict[str, Registers] = {}
+        self.snapshots: dict[str, Registers] = {}
         self.client_volumes: dict[str, str] = {}
         self.requests: dict[int, Request] = {}
         self.displaced_clients: set[str] = set()
@@ -126,6 +127,13 @@ class Checker:
     def handle_recover(self, volume: str, new_volume: str) -> None:
         self.handle_volume(new_volume, len(self.volumes[volume].floors))
         self.volumes[new_volume] = copy.deepcopy(self.volumes[volume])
+
+    def handle_snapshot(self, volume: str, snapshot: str) -> None:
+        self.snapshots[snapshot] = copy.deepcopy(self.volumes[volume])
+
+    def handle_clone(self, snapshot: str, volume: str) -> None:
+        self.volumes[volume] = copy.deepcopy(self.snapshots[snapshot])
+        self.unread_sectors[volume] = set(range(len(self.volumes[volume].floors)))
 
     def handle_delete(self, volume: str) -> None:
         self.deleting_volumes.add(volume)

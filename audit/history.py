@@ -13,6 +13,8 @@ displace     client              Another writer has started, so this one may get
 fence        client              Another client has the role, so later writes must fail
 unfence      client              Its fence has been lifted, so it must be served again
 recover      volume, new volume  The new volume must hold all that the old one holds now
+snapshot     volume, snapshot    The snapshot must hold all that the volume holds now, and no later write
+clone        snapshot, volume    The new volume starts with the content of the snapshot
 delete       volume              A forced delete has been sent, so requests may fail
 deleted      volume              It has returned, so later requests must fail
 limit        volume, IOPS, bytes a second   Requests that begin from now on obey these; 0 is none

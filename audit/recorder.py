@@ -58,9 +58,17 @@ class Recorder:
         return self.open_client(name, writer_name, writer_uri, is_writer=True)
 
     def add_recovered_volume(self, source_name: str, name: str) -> None:
+        self.copy_volume(source_name, name)
+        self.append_event("recover", source_name, name)
+
+    def add_clone(self, snapshot: str, name: str) -> None:
+        """`snapshot` is VOLUME/SNAPSHOT."""
+        self.copy_volume(snapshot.partition("/")[0], name)
+        self.append_event("clone", snapshot, name)
+
+    def copy_volume(self, source_name: str, name: str) -> None:
         self.volumes[name] = copy.copy(self.volumes[source_name])
         self.volumes[name].name = name
-        self.append_event("recover", source_name, name)
 
     def open_client(self, volume: str, name: str, uri: str, is_writer: bool) -> Client:
         client = Client(name, uri, self.volumes[volume], is_writer, self.options)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+import clone_scenarios
 import command_scenarios
 import connection_scenarios
 import disk_scenarios
@@ -63,6 +64,7 @@ OPERATOR_SCENARIOS: list[Scenario] = [
     command_scenarios.recreate_under_guest,
     command_scenarios.delay_delete,
     snapshot_scenarios.snapshot_through_faults,
+    clone_scenarios.clone_through_faults,
     recovery_scenarios.delay_recovery,
     recovery_scenarios.recover_volume,
     disk_scenarios.move_directories,

@@ -78,10 +78,17 @@ OUTAGE = [
 ]
 # The reader stays on the old volume.
 RECOVERY = [["recover", "v", "w"], ["open", "new", "w"]]
+# The snapshot holds write 1, and the parent has write 2 before the clone exists.
+CLONING = [
+    ["snapshot", "v", "v/golden"],
+    *write_sector(2),
+    ["clone", "v/golden", "w"],
+    ["open", "new", "w"],
+]
 DELETION = [["delete", "v"], ["deleted", "v"]]
 
 
-def read_back_recovered(value):
+def read_back_copy(value):
     return [
         ["read_back", "w"],
         *begin_request(50, "read", "new"),
@@ -93,6 +100,7 @@ def read_back_recovered(value):
 # Name: (steps, final value).
 LEGAL_HISTORIES = {
     "overwrite": (write_sector(2), 2),
+    "clone with its snapshot's write": (CLONING + read_back_copy(1), 2),
     "discard": (write_sector(2, "trim"), ZERO),
     "old value during a write": (
         begin_request(2, "write") + read_sector(3, 1) + read_sector(4, 2),
@@ -132,7 +140,7 @@ LEGAL_HISTORIES = {
         4,
     ),
     "two volumes after a recovery": (
-        RECOVERY + write_sector(2) + read_back_recovered(1),
+        RECOVERY + write_sector(2) + read_back_copy(1),
         2,
     ),
     "errors from a deleted volume": (DELETION + write_sector(2, error=errno.EIO), None),
@@ -150,6 +158,14 @@ LEGAL_HISTORIES = {
 
 # Name: (steps, final value, violated rule).
 ILLEGAL_HISTORIES = {
+    "clone without its snapshot's write": (CLONING + read_back_copy(ZERO), 2, "data"),
+    "clone with its parent's later write": (CLONING + read_back_copy(2), 2, "data"),
+    "image that shows through a discard": (
+        CLONING + write_sector(3, "trim", client="new") + read_back_copy(1),
+        2,
+        "data",
+    ),
+    "clone that is not read back": (CLONING, 2, "incomplete"),
     "lost write": (write_sector(2), 1, "data"),
     "lost discard": (write_sector(2, "zero"), 1, "data"),
     "zeros from an empty replica": ([], ZERO, "data"),
@@ -183,12 +199,12 @@ ILLEGAL_HISTORIES = {
         "error",
     ),
     "recovery loses a write": (
-        write_sector(2) + RECOVERY + read_back_recovered(1),
+        write_sector(2) + RECOVERY + read_back_copy(1),
         2,
         "data",
     ),
     "old volume's write reaches the recovered one": (
-        RECOVERY + write_sector(2) + read_back_recovered(2),
+        RECOVERY + write_sector(2) + read_back_copy(2),
         2,
         "data",
     ),

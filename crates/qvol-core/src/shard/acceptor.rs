@@ -71,6 +71,7 @@ impl Replica {
     }
 
     pub fn save(&self, disk: &mut Disk<impl Storage>) {
+        disk.record_change_count += 1;
         save_record(&mut disk.storage, RecordKey::Replica(self.id), &self.record);
     }
 

@@ -104,6 +104,8 @@ pub(super) struct Disk<S> {
     pub images: Images,
     /// Covers what the evidence of a rollback has changed.
     pub verdict_position: WalPosition,
+    /// Rises when a replica's record is saved or deleted. What is derived from all records lasts until then.
+    pub record_change_count: u64,
     pub writes: WriteQueue,
     pub reads: ReadQueue<QueryOwner>,
     is_start_durable: bool,
@@ -129,6 +131,7 @@ impl<S: Storage> Disk<S> {
             cohorts: Cohorts::default(),
             images: Images::default(),
             verdict_position: 0,
+            record_change_count: 0,
             writes: WriteQueue::default(),
             reads: ReadQueue::default(),
             is_start_durable: false,

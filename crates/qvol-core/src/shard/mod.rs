@@ -257,7 +257,7 @@ impl<S: Storage> ReplicaSet<S> {
 
     pub fn tick(&mut self) {
         self.needs_admission = true;
-        self.confirmer.tick();
+        self.confirmer.tick(self.disk.record_change_count);
         self.importer.tick();
     }
 

@@ -6,12 +6,15 @@ use std::{
 };
 
 use super::{
-    acceptor::Replica, context::Context, disk::Disk, replicas::Replicas,
-    rollback::witness_check::RollbackCheck,
+    acceptor::Replica,
+    context::Context,
+    disk::Disk,
+    replicas::Replicas,
+    rollback::{cohorts::list_occupied_cohorts, witness_check::RollbackCheck},
 };
 use crate::{
-    Incident, MarkerState, NodeId, ReplicaCondition, ReplicaId, ReplicaStatus, ShardUpdate,
-    Storage,
+    CohortId, Incident, MarkerState, NodeId, ReplicaCondition, ReplicaId, ReplicaStatus,
+    ShardUpdate, Storage,
     protocol::updates::{DiskSummary, ReplicaSummary},
     timing::LEASE_INTERVAL,
 };
@@ -28,6 +31,9 @@ pub(super) struct Publisher {
     replicas: BTreeMap<ReplicaId, ReplicaSummary>,
     incidents: Vec<Incident>,
     checked_witnesses: BTreeSet<NodeId>,
+    /// As of `record_change_count`.
+    occupied_cohorts: BTreeSet<CohortId>,
+    record_change_count: u64,
 }
 
 impl Publisher {
@@ -56,6 +62,10 @@ impl Publisher {
         let is_starting = rollback_check.is_starting();
         if is_whole {
             replicas.expire_summaries();
+        }
+        if is_whole || self.record_change_count != disk.record_change_count {
+            self.record_change_count = disk.record_change_count;
+            self.occupied_cohorts = list_occupied_cohorts(replicas);
         }
         let mut changed_replicas = Vec::new();
         for (replica, expiry) in replicas.list_expired_summaries(context.now) {
@@ -86,7 +96,7 @@ impl Publisher {
             replicas: changed_replicas,
             witness_requests: rollback_check.take_requests(),
             witnesses: if is_whole { disk.witnesses.list_by_node() } else { Vec::new() },
-            disk: summarize_disk(context, disk, replicas, marker),
+            disk: summarize_disk(context, disk, &self.occupied_cohorts, marker),
             deleted_replicas,
             tombstones,
             forgotten_volumes,
@@ -127,11 +137,11 @@ impl Publisher {
 fn summarize_disk(
     context: &Context,
     disk: &Disk<impl Storage>,
-    replicas: &Replicas,
+    occupied_cohorts: &BTreeSet<CohortId>,
     marker: MarkerState,
 ) -> DiskSummary {
     let record = &disk.record;
-    let (stamps, constant_stamps) = disk.cohorts.partition_stamps(replicas);
+    let (stamps, constant_stamps) = disk.cohorts.partition_stamps(occupied_cohorts);
     let lost_stamps = stamps.iter().filter(|stamp| record.history.lacks_stamp(stamp));
     DiskSummary {
         lost_cohorts: lost_stamps.map(|stamp| stamp.cohort).collect(),

@@ -300,6 +300,7 @@ impl Replicas {
             if let Some((index, ..)) = self.by_id.shift_remove_full(&id) {
                 self.summary_expiries.remove(index);
             }
+            disk.record_change_count += 1;
             disk.writes.release_replica(id);
             disk.storage.delete_replica(id);
             disk.storage.delete_record(RecordKey::Replica(id));

@@ -9,6 +9,7 @@ use super::{
     source::Source,
 };
 use crate::shard::{context::Context, disk::Disk, repair::throttle::Throttle, replicas::Replicas};
+use crate::timing::HOUSEKEEPING_INTERVAL;
 use crate::{
     CallError, CallResult, Endpoint, FetchOrder, ImageCall, ImageChunk, ImageId, ImageMessage,
     ImageReport, ImageSource, MAX_IMAGE_SOURCE_COUNT, NodeId, QueryResult, ReplicaId, Reply,
@@ -23,6 +24,8 @@ pub(in crate::shard) struct ImageWorker {
     source: Source,
     scrubber: ImageScrubber,
     retention: Retention,
+    /// It runs again once the disk has another `record_change_count`, or at this time.
+    next_retention: (u64, Duration),
     /// When there is next something to start.
     deadline: Option<Duration>,
     has_next_turn: bool,
@@ -43,7 +46,12 @@ impl ImageWorker {
         disk: &mut Disk<impl Storage>,
         replicas: &Replicas,
     ) {
-        self.retention.tick(context, &mut disk.images, &mut disk.storage, replicas);
+        // It visits every replica, and its timers are long.
+        let (change_count, due_at) = self.next_retention;
+        if change_count != disk.record_change_count || context.now >= due_at {
+            self.next_retention = (disk.record_change_count, context.now + HOUSEKEEPING_INTERVAL);
+            self.retention.tick(context, &mut disk.images, &mut disk.storage, replicas);
+        }
         self.scrubber.tick(context, disk);
         disk.images.save_corrupt_blocks(&mut disk.storage);
         let images = &disk.images.by_id;

@@ -51,10 +51,9 @@ impl Cohorts {
     }
 
     /// Returns the stamps that each heartbeat carries, and the others. Those are constant in this
-    /// boot and have no replicas, so a peer needs them only once.
-    pub fn partition_stamps(&self, replicas: &Replicas) -> (Vec<Stamp>, Vec<Stamp>) {
-        let occupied = list_occupied_cohorts(replicas);
-        let sets = [&occupied, &self.voters, &self.adopted];
+    /// boot and are not `occupied` by replicas, so a peer needs them only once.
+    pub fn partition_stamps(&self, occupied: &BTreeSet<CohortId>) -> (Vec<Stamp>, Vec<Stamp>) {
+        let sets = [occupied, &self.voters, &self.adopted];
         self.marker.stamps.iter().partition(|it| sets.iter().any(|set| set.contains(&it.cohort)))
     }
 
@@ -113,7 +112,7 @@ impl Cohorts {
     }
 }
 
-fn list_occupied_cohorts(replicas: &Replicas) -> BTreeSet<CohortId> {
+pub(crate) fn list_occupied_cohorts(replicas: &Replicas) -> BTreeSet<CohortId> {
     // `collect` would sort one item for each replica, although they share a few cohorts.
     let mut cohorts = BTreeSet::new();
     cohorts.extend(replicas.values().map(|replica| replica.record.cohort));

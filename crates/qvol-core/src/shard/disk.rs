@@ -307,7 +307,7 @@ impl<S: Storage> Disk<S> {
             }
             _ => None,
         };
-        self.reads.push_query((owner, replica, query), read, weight, &mut self.storage, context.now)
+        self.reads.push_query((owner, replica, query), read, weight, &self.storage, context.now)
     }
 
     /// Returns the commit index and the complete index of `replica`.

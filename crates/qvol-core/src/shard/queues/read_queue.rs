@@ -21,7 +21,7 @@ const MAX_POLL_BYTES: usize = 512 << 10;
 struct PendingQuery<O> {
     owner: O,
     read: Option<ReadKey>,
-    /// Set once the storage has the query.
+    /// Set once the query's turn has come.
     ticket: Option<Ticket>,
 }
 
@@ -30,6 +30,8 @@ struct PendingQuery<O> {
 pub(crate) struct ReadQueue<O> {
     /// With each query's key in `pending`.
     queue: DiskQueue<(usize, ReplicaId, Query)>,
+    /// Those whose turn has come. The storage gets them later in the poll, once it knows the time.
+    due: Vec<(Priority, (usize, ReplicaId, Query))>,
     /// The queries that are queued or running. A key is the storage's token.
     pending: Slab<PendingQuery<O>>,
     /// Those of `pending`. A controller repeats a late read, and each repeat that reached the device
@@ -45,6 +47,7 @@ impl<O> Default for ReadQueue<O> {
     fn default() -> Self {
         Self {
             queue: DiskQueue::default(),
+            due: Vec::new(),
             pending: Slab::new(),
             reads: FxHashSet::default(),
             poll_bytes: 0,
@@ -58,14 +61,13 @@ fn has_capacity(poll_bytes: usize) -> impl Fn(Priority) -> bool {
 }
 
 impl<O> ReadQueue<O> {
-    /// Starts or queues the query. Returns false, and does neither, if its flow has too many or `read`
-    /// is a repeat.
+    /// Returns false, and queues nothing, if the query's flow has too many or `read` is a repeat.
     pub fn push_query(
         &mut self,
         (owner, replica, query): (O, ReplicaId, Query),
         read: Option<ReadKey>,
         weight: Weight,
-        storage: &mut impl Storage,
+        storage: &impl Storage,
         now: Duration,
     ) -> bool {
         // A read of an image counts for the clone that asks.
@@ -92,7 +94,7 @@ impl<O> ReadQueue<O> {
         let item =
             (self.pending.insert(PendingQuery { owner, read, ticket: None }), replica, query);
         match self.queue.admit(&mut ticket, has_capacity(self.poll_bytes)) {
-            true => self.start_query(ticket, item, storage, now),
+            true => self.mark_due(ticket, item, now),
             false => self.queue.enqueue(ticket, weight, item),
         }
         true
@@ -109,24 +111,21 @@ impl<O> ReadQueue<O> {
 
     pub fn start_due_queries(&mut self, storage: &mut impl Storage, now: Duration) {
         while let Some((ticket, item)) = self.queue.pop(now, has_capacity(self.poll_bytes)) {
-            self.start_query(ticket, item, storage, now);
+            self.mark_due(ticket, item, now);
+        }
+        for (priority, (key, replica, query)) in self.due.drain(..) {
+            storage.set_priority(priority);
+            storage.start_query(key as u64, replica, query);
+            storage.set_priority(Priority::default());
         }
     }
 
-    fn start_query(
-        &mut self,
-        mut ticket: Ticket,
-        (key, replica, query): (usize, ReplicaId, Query),
-        storage: &mut impl Storage,
-        now: Duration,
-    ) {
-        storage.set_priority(ticket.priority);
-        storage.start_query(key as u64, replica, query);
-        storage.set_priority(Priority::default());
+    fn mark_due(&mut self, mut ticket: Ticket, item: (usize, ReplicaId, Query), now: Duration) {
         let bytes = ticket.bytes;
         self.poll_bytes += bytes;
         self.queue.start_request(&mut ticket, bytes, now);
-        self.pending[key].ticket = Some(ticket);
+        self.pending[item.0].ticket = Some(ticket);
+        self.due.push((ticket.priority, item));
     }
 
     pub fn list_owners(&self) -> impl Iterator<Item = &O> {
@@ -170,14 +169,14 @@ mod tests {
         let (mut queue, mut storage) = (ReadQueue::default(), MemoryStorage::default());
         let (heavy, light) = (ReplicaId(1), ReplicaId(2));
         let push_read =
-            |queue: &mut ReadQueue<u64>, storage: &mut _, owner, replica, block_count| {
+            |queue: &mut ReadQueue<u64>, storage: &MemoryStorage, owner, replica, block_count| {
                 let query = (owner, replica, Query::Blocks(0..block_count));
                 queue.push_query(query, None, Weight::default(), storage, Duration::ZERO);
             };
-        (1..=1000).for_each(|owner| push_read(&mut queue, &mut storage, owner, heavy, 16));
+        (1..=1000).for_each(|owner| push_read(&mut queue, &storage, owner, heavy, 16));
         let mut heavy_count = 0;
         while heavy_count == 0 || queue.get_deadline().is_some() {
-            push_read(&mut queue, &mut storage, 0, light, 1);
+            push_read(&mut queue, &storage, 0, light, 1);
             let owners = run_poll(&mut queue, &mut storage);
             assert!(owners.contains(&0) && owners.len() <= 16, "{} reads", owners.len());
             heavy_count += owners.len() - 1;

@@ -6,6 +6,7 @@
 pub mod credentials;
 pub mod durable_files;
 mod error;
+mod frame_reader;
 mod handshake;
 mod io_threads;
 mod keepalive;

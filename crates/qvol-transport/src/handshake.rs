@@ -13,7 +13,7 @@ use rustls::{
 use crate::{
     credentials::{Credentials, Permission},
     error::ConnectionError,
-    record::{KeySchedule, RecordReceiver, RecordSender, split_directions},
+    record::{KeySchedule, RecordLayer},
 };
 
 /// Bounds what an unauthenticated peer can make us hold. A real flight is under 2 KiB.
@@ -107,7 +107,7 @@ impl Handshake {
     }
 
     /// Returns the traffic keys and the peer's verified certificates, leaf first.
-    pub fn finish(self) -> Result<(Directions, Vec<CertificateDer<'static>>), Error> {
+    pub fn finish(self) -> Result<(RecordLayer, Vec<CertificateDer<'static>>), Error> {
         let chain = match &self.side {
             Side::Client(client) => client.peer_certificates(),
             Side::Server(server) => server.peer_certificates(),
@@ -116,11 +116,11 @@ impl Handshake {
         let records = match self.side {
             Side::Client(client) => {
                 let (secrets, schedule) = client.dangerous_into_kernel_connection()?;
-                split_directions(secrets, KeySchedule::Client(schedule))
+                RecordLayer::new(secrets, KeySchedule::Client(schedule))
             }
             Side::Server(server) => {
                 let (secrets, schedule) = server.dangerous_into_kernel_connection()?;
-                split_directions(secrets, KeySchedule::Server(schedule))
+                RecordLayer::new(secrets, KeySchedule::Server(schedule))
             }
         };
         Ok((records?, chain))
@@ -162,5 +162,3 @@ fn handle_status<Data>(
     };
     (status.discard, progress)
 }
-
-type Directions = (RecordSender, RecordReceiver);

@@ -6,7 +6,6 @@
 pub mod credentials;
 pub mod durable_files;
 mod error;
-mod frame_reader;
 mod handshake;
 mod io_threads;
 mod keepalive;

@@ -4,10 +4,7 @@
 //! kernel TLS. Its own record layer allocates and copies for each record; see
 //! `journal/transport.md`.
 
-use std::{
-    io::{self, Write},
-    sync::{Arc, Mutex, PoisonError},
-};
+use std::io::{self, Write};
 
 use ring::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::{
@@ -131,65 +128,54 @@ impl TrafficKey {
 
 pub enum Record<'a> {
     Data(&'a [u8]),
-    /// `is_request`: the peer asks for a key update before this side's next data.
-    KeyUpdate {
-        is_request: bool,
-    },
+    KeyUpdate,
     CloseNotify,
 }
 
-/// Returns the two directions of a connection, which different threads may use.
-pub fn split_directions(
-    secrets: ExtractedSecrets,
+pub struct RecordLayer {
     schedule: KeySchedule,
-) -> Result<(RecordSender, RecordReceiver), Error> {
-    let schedule = Arc::new(Mutex::new(schedule));
-    let key = TrafficKey::new(secrets.rx)?;
-    let receiver = RecordReceiver { schedule: schedule.clone(), key };
-    let key = Some(Box::new(TrafficKey::new(secrets.tx)?));
-    Ok((RecordSender { schedule, key, is_update_requested: false }, receiver))
+    /// `None` while an I/O thread has it.
+    pub send_key: Option<Box<TrafficKey>>,
+    receive_key: TrafficKey,
+    /// The peer has asked for a key update before the next data.
+    is_update_requested: bool,
 }
 
-pub struct RecordReceiver {
-    schedule: Arc<Mutex<KeySchedule>>,
-    key: TrafficKey,
-}
+impl RecordLayer {
+    pub fn new(secrets: ExtractedSecrets, schedule: KeySchedule) -> Result<Self, Error> {
+        let (send_key, receive_key) = (TrafficKey::new(secrets.tx)?, TrafficKey::new(secrets.rx)?);
+        Ok(Self {
+            schedule,
+            send_key: Some(Box::new(send_key)),
+            receive_key,
+            is_update_requested: false,
+        })
+    }
 
-impl RecordReceiver {
     /// Decrypts in place one whole `record`, as delimited by [`find_record`].
     pub fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<Record<'a>, ConnectionError> {
-        match self.key.open(record)? {
+        match self.receive_key.open(record)? {
             (APPLICATION_DATA, plaintext) => Ok(Record::Data(plaintext)),
             (HANDSHAKE, message @ (KEY_UPDATE | KEY_UPDATE_REQUEST)) => {
-                let mut schedule = self.schedule.lock().unwrap_or_else(PoisonError::into_inner);
-                self.key = TrafficKey::new(match &mut *schedule {
+                self.is_update_requested |= message == KEY_UPDATE_REQUEST;
+                self.receive_key = TrafficKey::new(match &mut self.schedule {
                     KeySchedule::Client(schedule) => schedule.update_rx_secret()?,
                     KeySchedule::Server(schedule) => schedule.update_rx_secret()?,
                 })?;
-                Ok(Record::KeyUpdate { is_request: message == KEY_UPDATE_REQUEST })
+                Ok(Record::KeyUpdate)
             }
             (ALERT, &[_, CLOSE_NOTIFY]) => Ok(Record::CloseNotify),
             (ALERT, &[_, description]) => Err(Error::AlertReceived(description.into()).into()),
             _ => Err(ConnectionError::Protocol("the peer sent an unexpected TLS record")),
         }
     }
-}
 
-pub struct RecordSender {
-    schedule: Arc<Mutex<KeySchedule>>,
-    /// `None` while an I/O thread has it.
-    pub key: Option<Box<TrafficKey>>,
-    pub is_update_requested: bool,
-}
-
-impl RecordSender {
     /// Returns the key for the next data. If that is a new one, appends a KeyUpdate to `output`.
-    pub fn prepare_key(&mut self, output: &mut Vec<u8>) -> Result<&mut TrafficKey, Error> {
-        let key = self.key.as_deref_mut().ok_or(Error::EncryptError)?;
+    pub fn prepare_send_key(&mut self, output: &mut Vec<u8>) -> Result<&mut TrafficKey, Error> {
+        let key = self.send_key.as_deref_mut().ok_or(Error::EncryptError)?;
         if std::mem::take(&mut self.is_update_requested) || key.sequence >= RECORDS_PER_KEY {
             key.write_record(HANDSHAKE, KEY_UPDATE, output)?;
-            let mut schedule = self.schedule.lock().unwrap_or_else(PoisonError::into_inner);
-            *key = TrafficKey::new(match &mut *schedule {
+            *key = TrafficKey::new(match &mut self.schedule {
                 KeySchedule::Client(schedule) => schedule.update_tx_secret()?,
                 KeySchedule::Server(schedule) => schedule.update_tx_secret()?,
             })?;

@@ -4,7 +4,8 @@
 
 use std::{
     cell::RefCell,
-    io, mem,
+    io::{self, Read},
+    mem,
     net::{IpAddr, SocketAddr},
     os::fd::AsRawFd,
     sync::Arc,
@@ -19,26 +20,22 @@ use socket2::SockRef;
 use crate::{
     credentials::Identity,
     error::ConnectionError,
-    frame_reader::{FrameReader, Received, read_ciphertext, split_records},
     handshake::{Handshake, PeerConfigs},
     io_threads::{Spawner, Task},
     path_monitor::{Activity, MAX_SAMPLE_BYTES},
-    record::{RecordSender, TrafficKey},
+    record::{Record, RecordLayer, TrafficKey, find_record},
     send_window::SendWindow,
     socket::{configure_socket, connect_socket, write_available},
     tunnel::RELAY_MARKER,
-    wire::{Envelope, Frame, Hello, WIRE_VERSIONS},
+    wire::{Envelope, Frame, FrameDecoder, Hello, WIRE_VERSIONS},
 };
 
 /// One write system call takes messages until it has this many bytes, which fit the L2 cache.
 const WRITE_BATCH_BYTES: usize = 256 << 10;
 /// Writing less takes about as long as passing it to an I/O thread.
 const MIN_TASK_BYTES: usize = 8 << 10;
-pub const READ_BUFFER_BYTES: usize = 256 << 10;
 
 thread_local! {
-    /// That of an I/O thread.
-    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
     static CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -58,9 +55,9 @@ pub enum Input {
 }
 
 struct Session {
-    records: RecordSender,
-    /// `None` while an I/O thread has it.
-    reader: Option<Box<FrameReader>>,
+    records: RecordLayer,
+    frames: FrameDecoder,
+    has_received_hello: bool,
     window: SendWindow,
     unanswered_ping_count: usize,
 }
@@ -71,22 +68,11 @@ struct WrittenBatch {
     unsent: Bytes,
 }
 
-/// What a task has read. `items` are valid even after an error.
-struct ReadBatch {
-    reader: Box<FrameReader>,
-    items: Vec<Received>,
-    /// The bytes read, whether they filled the buffer, and the partial record.
-    result: Result<(usize, bool, Vec<u8>), ConnectionError>,
-}
-
 type WriteTask = Task<(Box<TrafficKey>, Result<WrittenBatch, ConnectionError>)>;
 
 pub struct Stream {
-    /// Shared only with the tasks.
+    /// Shared only with `write_task`.
     socket: Arc<TcpStream>,
-    read_task: Option<Task<ReadBatch>>,
-    /// As an estimate of the next read.
-    last_read_bytes: usize,
     /// It has the send key, so nothing else is written meanwhile.
     write_task: Option<WriteTask>,
     /// At most one echo request and one reply, which follow `write_task`.
@@ -121,8 +107,6 @@ impl Stream {
     fn new(socket: TcpStream, handshake: Option<Handshake>) -> Self {
         Self {
             socket: Arc::new(socket),
-            read_task: None,
-            last_read_bytes: 0,
             write_task: None,
             waiting_echoes: Vec::new(),
             dial: None,
@@ -222,62 +206,27 @@ impl Stream {
         inputs: &mut Vec<Input>,
         now: Instant,
     ) -> Result<(usize, bool), ConnectionError> {
-        let buffer_bytes = buffer.len();
-        let (read_bytes, ciphertext) = read_ciphertext(&self.socket, &self.partial_record, buffer)?;
-        let is_full = ciphertext.len() == buffer_bytes;
-        let partial_record = split_records(ciphertext, |record| match &mut self.session {
-            Some(session) => session.process_record(record, inputs, now),
-            None => self.continue_handshake(record, inputs),
-        })?;
-        Ok(self.finish_read((read_bytes, is_full, partial_record)))
-    }
+        let start = self.partial_record.len();
+        let read_bytes = match (&*self.socket).read(&mut buffer[start..]) {
+            Ok(0) => return Err(ConnectionError::Closed),
+            Ok(read_bytes) => read_bytes,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok((0, false)),
+            Err(error) => return Err(error.into()),
+        };
+        buffer[..start].copy_from_slice(&self.partial_record);
+        let may_hold_more = start + read_bytes == buffer.len() || self.has_hangup;
 
-    fn finish_read(
-        &mut self,
-        (bytes, is_full, partial_record): (usize, bool, Vec<u8>),
-    ) -> (usize, bool) {
-        (self.partial_record, self.last_read_bytes) = (partial_record, bytes);
-        (bytes, bytes > 0 && (is_full || self.has_hangup))
-    }
-
-    pub fn has_read_task(&self) -> bool {
-        self.read_task.is_some()
-    }
-
-    /// Has an I/O thread do the next read, if the last was large. Returns whether it did so.
-    pub fn start_read_task(&mut self, spawner: Spawner<'_>) -> bool {
-        let session = self.session.as_mut().filter(|_| self.last_read_bytes >= MIN_TASK_BYTES);
-        let Some(mut reader) = session.and_then(|it| it.reader.take()) else { return false };
-        let (socket, partial_record) = (self.socket.clone(), mem::take(&mut self.partial_record));
-        self.read_task = Some(spawner.start_task(move || {
-            let mut items = Vec::new();
-            let result = READ_BUFFER.with_borrow_mut(|buffer| {
-                let (read_bytes, ciphertext) = read_ciphertext(&socket, &partial_record, buffer)?;
-                let is_full = ciphertext.len() == READ_BUFFER_BYTES;
-                let partial_record = split_records(ciphertext, |record| {
-                    reader.process_record(record, |item| {
-                        items.push(item);
-                        Ok(())
-                    })
-                })?;
-                Ok((read_bytes, is_full, partial_record))
-            });
-            ReadBatch { reader, items, result }
-        }));
-        true
-    }
-
-    /// As [`Stream::read`], if the task has finished.
-    pub fn finish_read_task(
-        &mut self,
-        inputs: &mut Vec<Input>,
-        now: Instant,
-    ) -> Option<Result<(usize, bool), ConnectionError>> {
-        let ReadBatch { reader, items, result } = Task::take_result(&mut self.read_task)?;
-        let session = self.session.as_mut()?;
-        session.reader = Some(reader);
-        let handled = items.into_iter().try_for_each(|item| session.handle_item(item, inputs, now));
-        Some(handled.and(result).map(|read| self.finish_read(read)))
+        let mut ciphertext = &mut buffer[..start + read_bytes];
+        while let Some(size) = find_record(ciphertext)? {
+            let (record, rest) = ciphertext.split_at_mut(size);
+            match &mut self.session {
+                Some(session) => session.process_record(record, inputs, now)?,
+                None => self.continue_handshake(record, inputs)?,
+            }
+            ciphertext = rest;
+        }
+        self.partial_record = ciphertext.to_vec();
+        Ok((read_bytes, may_hold_more))
     }
 
     /// Starts the handshake of a dial, or retries the bytes that the socket refused earlier.
@@ -340,7 +289,7 @@ impl Stream {
         encrypt: impl FnOnce(&mut TrafficKey, &mut Vec<u8>) -> Result<(), ConnectionError>,
     ) -> Result<(), ConnectionError> {
         let mut output = Vec::new();
-        encrypt(self.get_session()?.records.prepare_key(&mut output)?, &mut output)?;
+        encrypt(self.get_session()?.records.prepare_send_key(&mut output)?, &mut output)?;
         Ok(self.write(&output)?)
     }
 
@@ -357,9 +306,9 @@ impl Stream {
         self.activity = Activity::Messages;
         let session = self.session.as_deref_mut().ok_or(rustls::Error::HandshakeNotComplete)?;
         let mut key_update = Vec::new();
-        session.records.prepare_key(&mut key_update)?;
+        session.records.prepare_send_key(&mut key_update)?;
         let batch_bytes = session.collect_batch(pop_message, frames, now);
-        let mut key = session.records.key.take().ok_or(rustls::Error::EncryptError)?;
+        let mut key = session.records.send_key.take().ok_or(rustls::Error::EncryptError)?;
         let Some(spawner) = spawner.filter(|_| batch_bytes >= MIN_TASK_BYTES) else {
             let result = write_batch(&self.socket, &mut key, &key_update, frames);
             frames.clear();
@@ -392,7 +341,7 @@ impl Stream {
         result: Result<WrittenBatch, ConnectionError>,
     ) -> Result<usize, ConnectionError> {
         let WrittenBatch { total_bytes, unsent } = result?;
-        (self.get_session()?.records.key, self.unsent) = (Some(key), unsent);
+        (self.get_session()?.records.send_key, self.unsent) = (Some(key), unsent);
         Ok(total_bytes)
     }
 
@@ -429,13 +378,14 @@ impl Stream {
         let write_result = self.write(&output);
         if result? {
             let has_legacy_server = handshake.has_legacy_server();
-            let ((records, receiver), peer_chain) = handshake.finish()?;
+            let (records, peer_chain) = handshake.finish()?;
             let identity =
                 Identity::from_certificate(&peer_chain[0]).map_err(ConnectionError::Identity)?;
             inputs.push(Input::Authenticated(identity, peer_chain));
             self.session = Some(Box::new(Session {
                 records,
-                reader: Some(Box::new(FrameReader::new(receiver))),
+                frames: FrameDecoder::default(),
+                has_received_hello: false,
                 window: SendWindow::default(),
                 unanswered_ping_count: 0,
             }));
@@ -499,36 +449,33 @@ impl Session {
         inputs: &mut Vec<Input>,
         now: Instant,
     ) -> Result<(), ConnectionError> {
-        let mut reader = self.reader.take().ok_or(rustls::Error::DecryptError)?;
-        let result = reader.process_record(record, |item| self.handle_item(item, inputs, now));
-        self.reader = Some(reader);
-        result
-    }
-
-    fn handle_item(
-        &mut self,
-        item: Received,
-        inputs: &mut Vec<Input>,
-        now: Instant,
-    ) -> Result<(), ConnectionError> {
-        match item {
-            Received::Hello(hello) => inputs.push(Input::Hello(*hello)),
-            Received::KeyUpdateRequest => self.records.is_update_requested = true,
-            Received::CloseNotify => inputs.push(Input::CloseNotify),
-            Received::Frame(None) => inputs.push(Input::UnknownFrame),
-            Received::Frame(Some(frame)) => match frame {
-                Frame::Message(envelope) => inputs.push(Input::Message(envelope)),
-                Frame::EchoRequest(padding) if padding.len() > MAX_SAMPLE_BYTES => {
-                    return Err(ConnectionError::Protocol("an echo request is too large"));
+        match self.records.open(record)? {
+            Record::Data(plaintext) => self.frames.decode(plaintext, |payload| {
+                if !mem::replace(&mut self.has_received_hello, true) {
+                    inputs.push(Input::Hello(Hello::decode(payload)?));
+                    return Ok(());
                 }
-                Frame::EchoRequest(padding) => inputs.push(Input::EchoRequest(padding)),
-                Frame::EchoReply { scheduling_delay, .. } => {
-                    inputs.push(Input::EchoReply(scheduling_delay))
+                let Some(frame) = Frame::decode(payload)? else {
+                    inputs.push(Input::UnknownFrame);
+                    return Ok(());
+                };
+                match frame {
+                    Frame::Message(envelope) => inputs.push(Input::Message(envelope)),
+                    Frame::EchoRequest(padding) if padding.len() > MAX_SAMPLE_BYTES => {
+                        return Err(ConnectionError::Protocol("an echo request is too large"));
+                    }
+                    Frame::EchoRequest(padding) => inputs.push(Input::EchoRequest(padding)),
+                    Frame::EchoReply { scheduling_delay, .. } => {
+                        inputs.push(Input::EchoReply(scheduling_delay))
+                    }
+                    Frame::Ping => self.unanswered_ping_count += 1,
+                    Frame::Pong { ping_count } => (self.window.record_pong(ping_count, now))
+                        .ok_or(ConnectionError::Protocol("a pong answers no ping"))?,
                 }
-                Frame::Ping => self.unanswered_ping_count += 1,
-                Frame::Pong { ping_count } => (self.window.record_pong(ping_count, now))
-                    .ok_or(ConnectionError::Protocol("a pong answers no ping"))?,
-            },
+                Ok(())
+            })?,
+            Record::KeyUpdate => {}
+            Record::CloseNotify => inputs.push(Input::CloseNotify),
         }
         Ok(())
     }

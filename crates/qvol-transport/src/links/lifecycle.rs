@@ -63,7 +63,6 @@ impl Links {
             opened_at: self.now,
             received_at: read_wait_start(self.now),
             is_readable: false,
-            has_new_input: false,
             is_writable: false,
         })?;
         self.schedule_path_check();
@@ -298,10 +297,9 @@ impl Links {
     /// `error` is `None` if the connection is merely not needed.
     pub(super) fn close_connection(&mut self, index: usize, error: Option<ConnectionError>) {
         let Some(mut connection) = self.connections.try_remove(index) else { return };
-        if connection.stream.has_write_task() || connection.stream.has_read_task() {
+        if connection.stream.has_write_task() {
             // The task keeps the socket open, and its token is about to be reused.
             _ = connection.stream.deregister(&self.registry);
-            self.reading_connections.retain(|other| *other != index);
             self.writing_connections.retain(|other| *other != index);
         }
         let peer_version = match error {

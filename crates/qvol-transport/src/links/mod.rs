@@ -62,7 +62,7 @@ use crate::{
     mailbox::Mailbox,
     path_monitor::PathMonitor,
     pending::{MAX_PENDING_COUNT, PendingConnections},
-    stream::{Input, READ_BUFFER_BYTES, Stream},
+    stream::{Input, Stream},
     tunnel::Tunnels,
     wire::{Envelope, Frame},
 };
@@ -73,6 +73,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A step takes up to 0.3 ms, so a storm of handshakes delays guest I/O by about 2 ms at most.
 const HANDSHAKE_STEPS_PER_ITERATION: usize = 8;
+const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Holds a whole fleet's dials after a reboot. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 4096;
 const MIN_MAINTENANCE_INTERVAL: Duration = Duration::from_millis(10);
@@ -168,8 +169,6 @@ pub struct Links {
     io_threads: IoThreads,
     /// The connections that have a write task.
     writing_connections: Vec<usize>,
-    /// Those that have a read task. They stay readable, and a receive looks at each.
-    reading_connections: Vec<usize>,
     start_time: Instant,
     now: Instant,
     /// When to look at timeouts and redials.
@@ -206,8 +205,6 @@ pub struct Connection {
     /// When input last arrived, or else `opened_at`.
     received_at: Instant,
     is_readable: bool,
-    /// An event has come since the last read started. A task may have missed that input.
-    has_new_input: bool,
     is_writable: bool,
 }
 
@@ -305,7 +302,6 @@ impl Links {
             frames: Vec::new(),
             io_threads,
             writing_connections: Vec::new(),
-            reading_connections: Vec::new(),
             start_time: now,
             now,
             next_maintenance_time: now,
@@ -350,8 +346,7 @@ impl Links {
         };
         let Some(connection) = self.connections.get_mut(index) else { return };
         let was_ready = connection.is_readable || connection.is_writable;
-        connection.has_new_input |= connection.stream.handle_event(event);
-        connection.is_readable |= connection.has_new_input;
+        connection.is_readable |= connection.stream.handle_event(event);
         connection.is_writable |= event.is_writable() && connection.stream.is_blocked();
         if !was_ready && (connection.is_readable || connection.is_writable) {
             self.ready_connections.push_back(index);
@@ -369,7 +364,6 @@ impl Links {
         self.tunnels.forward_bytes(&mut self.read_buffer, |target, address| {
             self.router.record_address_failure(target, address)
         });
-        self.ready_connections.extend(self.reading_connections.drain(..));
         let (mut budget, mut handshake_budget) =
             (WorkBudget::default(), HANDSHAKE_STEPS_PER_ITERATION);
         for _ in 0..self.ready_connections.len() {

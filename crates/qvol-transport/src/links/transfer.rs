@@ -3,7 +3,6 @@
 use qvol_core::flow::{MAX_LIGHT_BYTES, WorkBudget};
 
 use super::*;
-use crate::io_threads::Spawner;
 
 impl Links {
     pub(super) fn serve_connection(
@@ -21,13 +20,8 @@ impl Links {
         if self.connections[index].is_readable {
             self.read_connection(index, budget)?;
         }
-        if let Some(connection) = self.connections.get_mut(index).filter(|it| it.is_readable) {
-            let spawner = self.io_threads.get_spawner();
-            if connection.start_read_task(spawner) {
-                self.reading_connections.push(index);
-            } else {
-                self.ready_connections.push_back(index);
-            }
+        if self.connections.get(index).is_some_and(|connection| connection.is_readable) {
+            self.ready_connections.push_back(index);
         }
         self.answer_pings(index)
     }
@@ -51,21 +45,12 @@ impl Links {
         budget: &mut WorkBudget,
     ) -> Result<(), ConnectionError> {
         let connection = &mut self.connections[index];
-        let was_window_open = connection.stream.is_window_open();
-        let result = if connection.start_read_task(self.io_threads.get_spawner()) {
-            let result = connection.stream.finish_read_task(&mut self.inputs, self.now);
-            let Some(result) = result else { return Ok(()) };
-            result
-        } else {
-            connection.has_new_input = false;
-            let length = if budget.has_room() { READ_BUFFER_BYTES } else { MAX_LIGHT_BYTES };
-            let buffer = &mut self.read_buffer[..length];
-            let result = connection.stream.read(buffer, &mut self.inputs, self.now);
-            budget.charge_call(result.as_ref().map_or(0, |(read_bytes, _)| *read_bytes));
-            result
-        };
         let mut inputs = mem::take(&mut self.inputs);
-        connection.is_readable = connection.has_new_input || matches!(result, Ok((_, true)));
+        let was_window_open = connection.stream.is_window_open();
+        let length = if budget.has_room() { READ_BUFFER_BYTES } else { MAX_LIGHT_BYTES };
+        let result = connection.stream.read(&mut self.read_buffer[..length], &mut inputs, self.now);
+        budget.charge_call(result.as_ref().map_or(0, |(read_bytes, _)| *read_bytes));
+        connection.is_readable = matches!(result, Ok((_, true)));
         connection.postpone_idle_timeout(self.now);
         if let Some(key) = connection.link.filter(|_| connection.is_established())
             && matches!(inputs.first(), Some(Input::Message(_)))
@@ -153,14 +138,6 @@ impl Links {
 }
 
 impl Connection {
-    /// Returns whether the connection has a read task, an earlier one or a new one.
-    fn start_read_task(&mut self, spawner: Option<Spawner<'_>>) -> bool {
-        if self.is_established() && spawner.is_some_and(|it| self.stream.start_read_task(it)) {
-            self.has_new_input = false;
-        }
-        self.stream.has_read_task()
-    }
-
     fn postpone_idle_timeout(&mut self, now: Instant) {
         if self.is_established() {
             self.deadline = now + IDLE_TIMEOUT;

@@ -19,6 +19,8 @@ pub struct Settings {
     pub third_copy_delay: Duration,
     /// Whether to poll for a serial writer, on idle cores. See `journal/busy-polling.md`.
     pub busy_poll: bool,
+    /// Whether a host's only shard runs the gateway under light load. See `journal/shared-thread.md`.
+    pub shared_thread: bool,
     /// Bytes a second that the scrubber verifies on each host. 0 turns it off.
     pub scrub_rate: ByteSize,
     pub resync: ResyncLimits,
@@ -43,6 +45,7 @@ impl Default for Settings {
             replace_delay: Duration::from_secs(600),
             third_copy_delay: Duration::from_millis(50),
             busy_poll: true,
+            shared_thread: true,
             scrub_rate: ByteSize::mib(4),
             resync: ResyncLimits::default(),
             max_settled_tombstone_count: 2048,

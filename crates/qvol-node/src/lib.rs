@@ -14,6 +14,7 @@ mod gateway_actor;
 mod handle;
 mod host;
 mod idle_cores;
+mod load;
 mod marker_files;
 mod marker_format;
 mod marker_writer;
@@ -21,6 +22,7 @@ mod options;
 mod restart;
 mod shard_actor;
 mod shards;
+mod shared_thread;
 
 pub use catalog_cache::{ADDRESS_FILE, CATALOG_FILE, load_catalog};
 pub use disk_watch::{FileCheck, FileState};

@@ -3,24 +3,15 @@
 //! A task owns what it works on, and returns it. So all state and every decision stay with the loop, and
 //! an unsaturated loop runs the same code itself, without a wake-up. See `journal/io-threads.md`.
 
-use std::{
-    sync::{
-        Arc, OnceLock,
-        mpsc::{self, Receiver, TryRecvError},
-    },
-    time::{Duration, Instant},
+use std::sync::{
+    Arc, OnceLock,
+    mpsc::{self, Receiver, TryRecvError},
 };
 
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
-/// The fraction of its time that a loop must be busy for to start using the threads.
-const START_UTILIZATION: f64 = 0.7;
-/// The threads take about half of the loop's work, so this is less than half of the above.
-const STOP_UTILIZATION: f64 = 0.3;
-
 /// The threads of a process. They start when a loop is first saturated.
-pub(crate) struct Pool {
+pub struct Pool {
     thread_count: usize,
     /// `None` if the threads could not be started.
     threads: OnceLock<Option<ThreadPool>>,
@@ -47,35 +38,16 @@ impl Pool {
 pub struct IoThreads {
     pool: Arc<Pool>,
     wake_loop: Arc<dyn Fn() + Send + Sync>,
-    is_saturated: bool,
-    sample_start: Instant,
-    busy_time: Duration,
+    pub is_saturated: bool,
 }
 
 impl IoThreads {
-    pub(crate) fn new(pool: Arc<Pool>, wake_loop: impl Fn() + Send + Sync + 'static) -> Self {
-        Self {
-            pool,
-            wake_loop: Arc::new(wake_loop),
-            is_saturated: false,
-            sample_start: Instant::now(),
-            busy_time: Duration::ZERO,
-        }
-    }
-
-    /// The loop worked from `start` to `end`, and neither slept nor polled.
-    pub fn record_iteration(&mut self, start: Instant, end: Instant) {
-        self.busy_time += end - start;
-        let elapsed = end - self.sample_start;
-        if elapsed >= SAMPLE_INTERVAL {
-            let threshold = if self.is_saturated { STOP_UTILIZATION } else { START_UTILIZATION };
-            self.is_saturated = self.busy_time.div_duration_f64(elapsed) >= threshold;
-            (self.sample_start, self.busy_time) = (end, Duration::ZERO);
-        }
+    pub fn new(pool: Arc<Pool>, wake_loop: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { pool, wake_loop: Arc::new(wake_loop), is_saturated: false }
     }
 
     /// Returns `None` if the loop should do its work itself.
-    pub(crate) fn get_spawner(&self) -> Option<Spawner<'_>> {
+    pub fn get_spawner(&self) -> Option<Spawner<'_>> {
         let threads = self.is_saturated.then(|| self.pool.get_threads())??;
         Some(Spawner { threads, wake_loop: &self.wake_loop })
     }
@@ -114,29 +86,5 @@ impl<T> Task<T> {
             Err(TryRecvError::Empty) => None,
             result => task.take().and(result.ok()),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Runs a loop for 100 ms at each of `percents`, and returns whether it then uses the threads.
-    fn list_decisions<const N: usize>(thread_count: usize, percents: [u32; N]) -> [bool; N] {
-        let mut threads = IoThreads::new(Arc::new(Pool::new(thread_count)), || {});
-        let (mut now, period) = (threads.sample_start, Duration::from_millis(1));
-        percents.map(|percent| {
-            for _ in 0..100 {
-                threads.record_iteration(now, now + period * percent / 100);
-                now += period;
-            }
-            threads.get_spawner().is_some()
-        })
-    }
-
-    #[test]
-    fn only_a_saturated_loop_uses_the_threads() {
-        assert_eq!(list_decisions(1, [50, 90, 50, 10, 50]), [false, true, true, false, false]);
-        assert_eq!(list_decisions(0, [90]), [false]);
     }
 }

@@ -22,7 +22,6 @@ mod tunnel;
 pub mod wire;
 
 pub use error::ConnectionError;
-pub use io_threads::IoThreads;
 pub use keepalive::set_silence_timeout;
 pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links, Router};
 pub use pending::PendingConnections;

@@ -73,9 +73,12 @@ impl<T> Mailbox<T> {
         self.get_queued_bytes() == 0
     }
 
-    /// Exchanges the queued items for the empty `buffer`, and marks the receiver as awake.
-    pub fn take_items(&self, buffer: &mut Vec<T>) {
+    pub fn finish_sleep(&self) {
         self.is_receiver_sleeping.store(false, SeqCst);
+    }
+
+    /// Exchanges the queued items for the empty `buffer`.
+    pub fn take_items(&self, buffer: &mut Vec<T>) {
         if self.get_queued_bytes() > 0 {
             let mut items = self.lock_items();
             mem::swap(&mut *items, buffer);
@@ -142,6 +145,7 @@ mod tests {
                         while items.is_empty() {
                             let timeout = Duration::from_secs(60);
                             assert!(!own.prepare_sleep() || wait_for_wakeup(&mut poll, timeout));
+                            own.finish_sleep();
                             own.take_items(&mut items);
                         }
                         assert_eq!(items.remove(0), round);

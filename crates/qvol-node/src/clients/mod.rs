@@ -97,6 +97,11 @@ pub struct Clients {
     metrics: LoopMetrics,
 }
 
+// SAFETY: Only the `Rc`s of the budget and of the sockets keep this from being derived. This module
+// creates them and lets none out, so all clones of each change threads together.
+#[allow(unsafe_code)]
+unsafe impl Send for Clients {}
+
 impl Clients {
     pub fn new(
         options: NbdOptions,

@@ -94,7 +94,7 @@ pub struct LinkOptions {
     pub listener: Option<TcpListener>,
     /// `HOST:PORT` addresses that are dialed at the start, and again whenever no host is reachable.
     pub seeds: Vec<String>,
-    /// The size of the pool of [`IoThreads`].
+    /// See [`Links::set_saturated`].
     pub io_thread_count: usize,
 }
 
@@ -319,8 +319,9 @@ impl Links {
         &self.router
     }
 
-    pub fn get_io_threads(&mut self) -> &mut IoThreads {
-        &mut self.io_threads
+    /// While the caller's loop is saturated, I/O threads read and write the large batches.
+    pub fn set_saturated(&mut self, is_saturated: bool) {
+        self.io_threads.is_saturated = is_saturated;
     }
 
     /// Adds or updates the `HOST:PORT` addresses of hosts.
@@ -431,9 +432,13 @@ impl Links {
         self.mailbox.get_queued_bytes() > 0
     }
 
-    /// Returns whether the caller may sleep. Until the next [`Links::receive`], mail then wakes it.
+    /// Returns whether the caller may sleep. Until [`Links::finish_sleep`], mail then wakes it.
     pub fn prepare_sleep(&self) -> bool {
         self.mailbox.prepare_sleep()
+    }
+
+    pub fn finish_sleep(&self) {
+        self.mailbox.finish_sleep();
     }
 
     /// Not in the future if work is left over.

@@ -63,6 +63,7 @@ pub struct NodeConfig {
     #[serde(with = "super::duration")]
     pub third_copy_delay: Duration,
     pub busy_poll: bool,
+    pub shared_thread: bool,
     pub io_threads: Option<u8>,
     pub scrub_rate: Size,
     pub resync_concurrency: u32,
@@ -127,6 +128,7 @@ impl Default for NodeConfig {
             replace_delay: settings.replace_delay,
             third_copy_delay: settings.third_copy_delay,
             busy_poll: settings.busy_poll,
+            shared_thread: settings.shared_thread,
             io_threads: None,
             scrub_rate: Size(settings.scrub_rate.0),
             resync_concurrency: settings.resync.concurrency,
@@ -322,6 +324,7 @@ impl NodeConfig {
             replace_delay: self.replace_delay,
             third_copy_delay: self.third_copy_delay,
             busy_poll: self.busy_poll,
+            shared_thread: self.shared_thread,
             scrub_rate: ByteSize(self.scrub_rate.0),
             resync: ResyncLimits {
                 concurrency: self.resync_concurrency,

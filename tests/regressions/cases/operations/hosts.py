@@ -1,5 +1,6 @@
 """A node serves guests whatever happens to its disk, its earlier process or its old machine."""
 
+import json
 import os
 import signal
 import threading
@@ -104,6 +105,28 @@ def killed_node_with_hung_disk(target):
         is_successful(output),
         f"within 30 s of the kill, the guest's write gave {output!r}",
     )
+
+
+@register_case(core_count=2)
+def disk_hangs_under_light_load():
+    """At this rate the shard's thread also runs the gateway, unless the CPU is short."""
+    cluster = DevCluster(disk=XFS_DISK, disk_nodes=["node1"])
+    cluster.create_volume()
+    cluster.connect_at_controller().close()
+    disk, reports = cluster.disks["node1"], []
+    command = f"bench --duration 12s --rate 2000 --span 16MiB --json {cluster.get_uri('node1')}"
+    load = threading.Thread(
+        target=lambda: reports.append(json.loads(cluster.run_cli(command).stdout))
+    )
+    load.start()
+    time.sleep(6)
+    disk.freeze_file_system()
+    time.sleep(4)
+    disk.thaw_file_system()
+    load.join()
+    [report] = reports
+    stall_ms = report["longest_stall_ms"]
+    check_promise(stall_ms < 2000, f"a hang of 4 s stalled the guest for {stall_ms} ms")
 
 
 @register_case(timeout=330)

@@ -9,8 +9,7 @@ fn start_saturated_pair(cluster: &Cluster) -> (TestNode, TestNode) {
     b.learn_address(&a);
     deliver(&mut a, &mut b, 0);
     for node in [&mut a, &mut b] {
-        let now = Instant::now();
-        node.links.get_io_threads().record_iteration(now, now + Duration::from_secs(600));
+        node.links.set_saturated(true);
         node.events.clear();
     }
     (a, b)

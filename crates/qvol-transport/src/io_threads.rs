@@ -1,36 +1,112 @@
 //! Threads that encrypt and write for an event loop while it is saturated.
 //!
 //! A task owns what it works on, and returns it. So all state and every decision stay with the loop, and
-//! an unsaturated loop runs the same code itself, without a wake-up. See `journal/io-threads.md`.
+//! an unsaturated loop runs the same code itself, without a wake-up. A wake-up costs about as much as a
+//! task, so a general pool, which wakes a thread for each, does worse. See `journal/io-threads.md`.
 
-use std::sync::{
-    Arc, OnceLock,
-    mpsc::{self, Receiver, TryRecvError},
+use std::{
+    collections::VecDeque,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard, PoisonError,
+        mpsc::{self, Receiver, TryRecvError},
+    },
+    thread,
+    time::Duration,
 };
 
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
+/// Another thread is woken while more than this waits for each one that is awake.
+const BACKLOG_BYTES_PER_THREAD: usize = 192 << 10;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The threads of a process. They start when a loop is first saturated.
+struct Job {
+    bytes: usize,
+    run: Box<dyn FnOnce() + Send>,
+}
+
+/// The threads of a process. They start on demand, and exit when idle.
 pub struct Pool {
-    thread_count: usize,
-    /// `None` if the threads could not be started.
-    threads: OnceLock<Option<ThreadPool>>,
+    max_thread_count: usize,
+    queue: Mutex<Queue>,
+    has_wakeup: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// At most one for each connection, and the wake-ups that came with those.
+    jobs: VecDeque<Job>,
+    queued_bytes: usize,
+    /// Includes the threads that have been woken and do not run yet. Is not 0 while a job waits.
+    awake_count: usize,
+    sleeping_count: usize,
+    /// Those that no thread has taken yet.
+    wakeup_count: usize,
 }
 
 impl Pool {
-    pub fn new(thread_count: usize) -> Self {
-        Self { thread_count, threads: OnceLock::new() }
+    pub fn new(max_thread_count: usize) -> Self {
+        Self { max_thread_count, queue: Mutex::default(), has_wakeup: Condvar::new() }
     }
 
-    fn get_threads(&self) -> Option<&ThreadPool> {
-        let start_threads = || {
-            let builder = ThreadPoolBuilder::new().num_threads(self.thread_count);
-            (builder.thread_name(|index| format!("io-{index}")).build())
-                .inspect_err(|error| tracing::warn!(%error, "cannot start the I/O threads"))
-                .ok()
+    /// Wakes or starts one thread, if the backlog needs it. That thread does the same in turn.
+    fn add_thread_if_needed(self: &Arc<Self>, mut queue: MutexGuard<'_, Queue>) {
+        if queue.jobs.is_empty()
+            || queue.queued_bytes < queue.awake_count * BACKLOG_BYTES_PER_THREAD
+            || queue.awake_count >= self.max_thread_count
+        {
+            return;
+        }
+        queue.awake_count += 1;
+        if queue.sleeping_count > 0 {
+            queue.sleeping_count -= 1;
+            queue.wakeup_count += 1;
+            drop(queue);
+            return self.has_wakeup.notify_one();
+        }
+        drop(queue);
+        let pool = self.clone();
+        let run_thread = move || {
+            // A connection would wait for its task for ever.
+            if catch_unwind(AssertUnwindSafe(|| pool.run_thread())).is_err() {
+                std::process::exit(101);
+            }
         };
-        // Rayon would take 0 for the number of cores.
-        (self.thread_count > 0).then(|| self.threads.get_or_init(start_threads).as_ref())?
+        if thread::Builder::new().name("io".into()).spawn(run_thread).is_err() {
+            drop(self.run_jobs(|queue| drop(queue)));
+        }
+    }
+
+    /// Runs jobs until none is left, and then stops counting this thread as awake.
+    fn run_jobs(&self, release_queue: impl Fn(MutexGuard<'_, Queue>)) -> MutexGuard<'_, Queue> {
+        loop {
+            let mut queue = self.lock_queue();
+            let Some(job) = queue.jobs.pop_front() else {
+                queue.awake_count -= 1;
+                return queue;
+            };
+            queue.queued_bytes -= job.bytes;
+            release_queue(queue);
+            (job.run)();
+        }
+    }
+
+    fn run_thread(self: &Arc<Self>) {
+        loop {
+            let mut queue = self.run_jobs(|queue| self.add_thread_if_needed(queue));
+            queue.sleeping_count += 1;
+            (queue, _) = (self.has_wakeup)
+                .wait_timeout_while(queue, IDLE_TIMEOUT, |queue| queue.wakeup_count == 0)
+                .unwrap_or_else(PoisonError::into_inner);
+            if queue.wakeup_count == 0 {
+                queue.sleeping_count -= 1;
+                return;
+            }
+            queue.wakeup_count -= 1;
+        }
+    }
+
+    fn lock_queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -38,41 +114,53 @@ impl Pool {
 pub struct IoThreads {
     pool: Arc<Pool>,
     wake_loop: Arc<dyn Fn() + Send + Sync>,
-    pub is_saturated: bool,
+    is_enabled: bool,
+    unsubmitted: Vec<Job>,
 }
 
 impl IoThreads {
     pub fn new(pool: Arc<Pool>, wake_loop: impl Fn() + Send + Sync + 'static) -> Self {
-        Self { pool, wake_loop: Arc::new(wake_loop), is_saturated: false }
+        Self { pool, wake_loop: Arc::new(wake_loop), is_enabled: false, unsubmitted: Vec::new() }
+    }
+
+    pub fn set_saturated(&mut self, is_saturated: bool) {
+        self.is_enabled = is_saturated && self.pool.max_thread_count > 0;
     }
 
     /// Returns `None` if the loop should do its work itself.
-    pub fn get_spawner(&self) -> Option<Spawner<'_>> {
-        let threads = self.is_saturated.then(|| self.pool.get_threads())??;
-        Some(Spawner { threads, wake_loop: &self.wake_loop })
+    pub fn get_if_enabled(&mut self) -> Option<&mut Self> {
+        self.is_enabled.then_some(self)
     }
-}
 
-#[derive(Clone, Copy)]
-pub struct Spawner<'a> {
-    threads: &'a ThreadPool,
-    wake_loop: &'a Arc<dyn Fn() + Send + Sync>,
-}
-
-impl Spawner<'_> {
-    /// `work` must not block. The loop runs an iteration after it. A panic ends the process.
-    pub fn start_task<T: Send + 'static>(
-        self,
+    /// `work` handles about `bytes`, and must not block. It starts after [`Self::submit_tasks`], and the
+    /// loop runs an iteration after it.
+    pub fn add_task<T: Send + 'static>(
+        &mut self,
+        bytes: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Task<T> {
         let (sender, receiver) = mpsc::sync_channel(1);
         let wake_loop = self.wake_loop.clone();
-        self.threads.spawn(move || {
+        let run = Box::new(move || {
             if sender.send(work()).is_ok() {
                 wake_loop();
             }
         });
+        self.unsubmitted.push(Job { bytes, run });
         Task(receiver)
+    }
+
+    pub fn has_unsubmitted_tasks(&self) -> bool {
+        !self.unsubmitted.is_empty()
+    }
+
+    /// Costs this thread at most one wake-up. An I/O thread calls `wake_others` before the tasks.
+    pub fn submit_tasks(&mut self, wake_others: impl FnOnce() + Send + 'static) {
+        let mut queue = self.pool.lock_queue();
+        queue.queued_bytes += self.unsubmitted.iter().map(|job| job.bytes).sum::<usize>();
+        queue.jobs.push_front(Job { bytes: 0, run: Box::new(wake_others) });
+        queue.jobs.extend(self.unsubmitted.drain(..));
+        self.pool.add_thread_if_needed(queue);
     }
 }
 
@@ -85,6 +173,29 @@ impl<T> Task<T> {
         match task.as_ref()?.0.try_recv() {
             Err(TryRecvError::Empty) => None,
             result => task.take().and(result.ok()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_task_runs_within_the_limit_on_threads() {
+        let (pool, (sender, wakeups)) = (Arc::new(Pool::new(3)), mpsc::channel());
+        let mut threads = IoThreads::new(pool.clone(), move || sender.send(()).unwrap());
+        for round in 0..2000 {
+            let tasks = Vec::from_iter((0..=round % 7).map(|index| {
+                Some(threads.add_task(round % 3 * BACKLOG_BYTES_PER_THREAD, move || index))
+            }));
+            threads.submit_tasks(|| {});
+            tasks.iter().for_each(|_| wakeups.recv_timeout(Duration::from_secs(60)).unwrap());
+            for (index, mut task) in tasks.into_iter().enumerate() {
+                assert_eq!(Task::take_result(&mut task), Some(index));
+            }
+            let queue = pool.lock_queue();
+            assert!(queue.awake_count + queue.sleeping_count <= 3);
         }
     }
 }

@@ -21,7 +21,7 @@ use crate::{
     credentials::Identity,
     error::ConnectionError,
     handshake::{Handshake, PeerConfigs},
-    io_threads::{Spawner, Task},
+    io_threads::{IoThreads, Task},
     path_monitor::{Activity, MAX_SAMPLE_BYTES},
     record::{Record, RecordLayer, TrafficKey, find_record},
     send_window::SendWindow,
@@ -300,7 +300,7 @@ impl Stream {
         &mut self,
         pop_message: impl FnMut(bool) -> Option<(Envelope, usize)>,
         frames: &mut Vec<Frame>,
-        spawner: Option<Spawner<'_>>,
+        io_threads: Option<&mut IoThreads>,
         now: Instant,
     ) -> Result<usize, ConnectionError> {
         self.activity = Activity::Messages;
@@ -309,13 +309,13 @@ impl Stream {
         session.records.prepare_send_key(&mut key_update)?;
         let batch_bytes = session.collect_batch(pop_message, frames, now);
         let mut key = session.records.send_key.take().ok_or(rustls::Error::EncryptError)?;
-        let Some(spawner) = spawner.filter(|_| batch_bytes >= MIN_TASK_BYTES) else {
+        let Some(io_threads) = io_threads.filter(|_| batch_bytes >= MIN_TASK_BYTES) else {
             let result = write_batch(&self.socket, &mut key, &key_update, frames);
             frames.clear();
             return self.finish_batch(key, result);
         };
         let (socket, frames) = (self.socket.clone(), Vec::from_iter(frames.drain(..)));
-        self.write_task = Some(spawner.start_task(move || {
+        self.write_task = Some(io_threads.add_task(batch_bytes, move || {
             let result = write_batch(&socket, &mut key, &key_update, &frames);
             (key, result)
         }));

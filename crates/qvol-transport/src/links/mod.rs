@@ -319,9 +319,9 @@ impl Links {
         &self.router
     }
 
-    /// While the caller's loop is saturated, I/O threads read and write the large batches.
+    /// While the caller's loop is saturated, I/O threads write the large batches.
     pub fn set_saturated(&mut self, is_saturated: bool) {
-        self.io_threads.is_saturated = is_saturated;
+        self.io_threads.set_saturated(is_saturated);
     }
 
     /// Adds or updates the `HOST:PORT` addresses of hosts.
@@ -422,6 +422,11 @@ impl Links {
         self.ready_links.rotate_left(shift);
         if ready_count > 0 {
             self.schedule_path_check();
+        }
+        if self.io_threads.has_unsubmitted_tasks() {
+            let mailboxes = mem::take(&mut self.unwoken_mailboxes);
+            let wake_receivers = move || mailboxes.iter().for_each(|(_, it)| it.wake_receiver());
+            self.io_threads.submit_tasks(wake_receivers);
         }
         // Last, because the answers of other hosts take longer.
         self.unwoken_mailboxes.drain(..).for_each(|(_, mailbox)| mailbox.wake_receiver());

@@ -99,8 +99,9 @@ impl Links {
             is_waiting = message.is_none() && !is_window_open;
             message.inspect(|_| self.metrics.sent_messages += 1)
         };
-        let spawner = self.io_threads.get_spawner();
-        match connection.stream.write_messages(pop_message, &mut self.frames, spawner, self.now) {
+        let io_threads = self.io_threads.get_if_enabled();
+        match connection.stream.write_messages(pop_message, &mut self.frames, io_threads, self.now)
+        {
             Ok(written_bytes) => {
                 self.metrics.sent_bytes += written_bytes as u64;
                 budget.charge_call(written_bytes);

@@ -29,8 +29,8 @@ pub struct Driver {
     pub engine: Engine,
     pub usage: Usage,
     zeroes: BlockData,
-    /// The highest version, which all replicas share.
-    pub version: LogIndex,
+    /// The highest version of each replica.
+    pub versions: Vec<LogIndex>,
     staged_entries: VecDeque<(ReplicaId, Entry)>,
     unsynced_entries: VecDeque<(WalPosition, ReplicaId, LogIndex)>,
 }
@@ -45,13 +45,13 @@ fn stage_entry(engine: &mut Engine, replica: ReplicaId, entry: &Entry) -> bool {
 }
 
 impl Driver {
-    pub fn open(disk: MetadataDisk, options: EngineOptions, version: LogIndex) -> Self {
+    pub fn open(disk: MetadataDisk, options: EngineOptions, versions: Vec<LogIndex>) -> Self {
         let start_time = get_cpu_time();
         let engine = MappedEngine::open(disk, options).expect("the disk is intact");
         let usage = Usage { cpu_time: get_cpu_time() - start_time, ..Usage::default() };
         let zeroes = BlockData::new(vec![0; MAX_ENTRY_BLOCKS as usize * BLOCK_SIZE].into());
         let (staged_entries, unsynced_entries) = <_>::default();
-        Self { engine, usage, zeroes, version, staged_entries, unsynced_entries }
+        Self { engine, usage, zeroes, versions, staged_entries, unsynced_entries }
     }
 
     pub fn get_time(&self) -> Duration {
@@ -111,6 +111,11 @@ impl Driver {
         });
     }
 
+    fn advance_version(&mut self, replica: ReplicaId, step: u64) -> LogIndex {
+        self.versions[replica.0 as usize] += step;
+        self.versions[replica.0 as usize]
+    }
+
     fn count_entries(&self) -> usize {
         self.staged_entries.len() + self.unsynced_entries.len()
     }
@@ -125,8 +130,8 @@ impl Driver {
         self.run_while(|it| {
             it.engine.get_capacity(Priority::Bulk) == 0 || it.count_entries() >= MAX_WRITE_DEPTH
         });
-        self.version += 1;
-        let entry = Entry { epoch: Epoch::default(), index: self.version, operation };
+        let index = self.advance_version(replica, 1);
+        let entry = Entry { epoch: Epoch::default(), index, operation };
         if stage_entry(&mut self.engine, replica, &entry) && self.staged_entries.is_empty() {
             self.append_entry(replica, entry);
         } else {
@@ -142,8 +147,8 @@ impl Driver {
     /// Stores an extent at `first_block` as a large write does. With `is_aged`, each block has another
     /// version than the one before, as after small overwrites of all of them.
     pub fn fill_extent(&mut self, replica: ReplicaId, first_block: u64, is_aged: bool) {
-        self.version += 2;
-        let (version, step) = (self.version, if is_aged { 1 } else { MAX_ENTRY_BLOCKS });
+        let version = self.advance_version(replica, 2);
+        let step = if is_aged { 1 } else { MAX_ENTRY_BLOCKS };
         let runs = (0..MAX_ENTRY_BLOCKS / step).map(|index| (step, version - index % 2));
         let checksum = self.zeroes.checksums[0];
         while self.engine.get_capacity(Priority::Bulk) == 0

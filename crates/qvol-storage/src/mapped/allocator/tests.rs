@@ -89,3 +89,21 @@ fn paged_allocator_never_gives_out_a_used_block_and_keeps_exact_counts() {
         }
     }
 }
+
+#[test]
+fn pages_of_a_large_disk_get_groups_of_their_own_that_data_takes_last() {
+    let mut allocator = Allocator::default();
+    allocator.extend_groups(MIN_SEPARATED_GROUP_COUNT);
+    allocator.set_backed(0..8 * GROUP_REGIONS, true);
+    (0..8).for_each(|group| _ = allocator.load_group(group, &[]));
+    let (mut page_groups, mut data_groups) = (BTreeSet::new(), BTreeSet::new());
+    for _ in 0..GROUP_REGIONS / 2 {
+        let pages = allocator.allocate_blocks(Class::Map, REGION_BLOCKS).unwrap();
+        page_groups.insert(pages.start / GROUP_BLOCKS);
+        let extents = (0..10).map(|_| allocator.allocate_extent(None, REGION_BLOCKS).unwrap());
+        data_groups.extend(extents.map(|address| address / GROUP_BLOCKS));
+    }
+    assert!(page_groups.len() == 1 && page_groups.is_disjoint(&data_groups), "{page_groups:?}");
+    while allocator.allocate_extent(None, REGION_BLOCKS).is_some() {}
+    assert_eq!(allocator.get_total().block_count, 0);
+}

@@ -1,7 +1,7 @@
 //! Rewrites fragmented ranges to contiguous space in the background, one chunk at a time.
 //!
 //! It reads a chunk, stages its data, and returns repairs at the blocks' own versions. So it needs no
-//! state on the disk, and a write that arrives meanwhile wins by its version.
+//! state on the disk, and a chunk that changes meanwhile is left as it is.
 
 use std::{mem, time::Duration};
 
@@ -9,8 +9,13 @@ use bytes::Bytes;
 use qvol_core::{BLOCK_SIZE, BlockContent, BlockRun, Priority, Query, QueryResult, ReplicaId};
 
 use super::{
-    fragments::find_fragmented_blocks, placer::Placer, query::Queries, replica::Replica,
-    store::Store, view::View,
+    fragments::find_fragmented_blocks,
+    placer::Placer,
+    query::Queries,
+    replica::Replica,
+    run::{Content, Run},
+    store::Store,
+    view::View,
 };
 use crate::{flow::StagingKey, replica_log::Generation};
 
@@ -138,11 +143,25 @@ impl Rewriter {
         let factor = if has_light_guest { LIGHT_PAUSE_FACTOR } else { 1 };
         self.pause_until(now + (now - self.start_time) * factor);
         let Stage::Staging(key, runs) = mem::take(&mut self.stage) else { return None };
+        let replica = replica.filter(|id| runs.iter().all(|run| is_current(store, *id, run)));
         if replica.is_none() {
             placer.drop_staged_payload(key);
         }
         placer.get_stager().is_durable(key).and(replica).map(|id| (id, runs))
     }
+}
+
+/// Whether the blocks of `run` still have its version and checksums. A repair replaces an equal version too.
+fn is_current(store: &mut Store, id: ReplicaId, run: &BlockRun) -> bool {
+    let BlockContent::Data(data) = &run.content else { return false };
+    let has_same_value = |part: &Run| {
+        let expected = &data.checksums[(part.blocks.start - run.first_block) as usize..];
+        part.version == run.version
+            && matches!(&part.content, Content::Data { checksums, .. } if expected.starts_with(checksums))
+    };
+    let parts =
+        store.state.replicas[&id].resolve_blocks(&mut store.map, run.get_blocks(), View::LIVE);
+    parts.is_ok_and(|parts| parts.iter().all(has_same_value))
 }
 
 /// Moves the data of `runs` to one buffer, and returns that. Returns `None` unless all have verified data.

@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 
 use crate::{
     crash::run_seeds,
-    harness::{FIRST, Harness, SECOND, build_zero},
+    harness::{FIRST, Harness, SECOND, build_entry, build_write, build_zero},
     mapped_space::{assert_clean, create_harness, write_blocks},
 };
 
@@ -85,6 +85,20 @@ fn rewriting_loses_to_writes_and_discards_and_survives_crashes() {
         }
         assert_eq!(count_extents(&mut harness, FIRST, 8..64), 1);
     });
+}
+
+#[test]
+fn rewriting_keeps_a_repair_of_an_equal_version() {
+    for step_count in 0..4 {
+        let mut harness = create_scattered().restart(|_| {});
+        let version = harness.read(FIRST, 0..64)[0].version;
+        (0..step_count).for_each(|_| harness.run_step());
+        harness
+            .repair_blocks(FIRST, vec![build_entry(version, build_write(0..1, 2)).into()])
+            .unwrap();
+        wait_for_rewriting(&mut harness);
+        harness.assert_data(FIRST, 0..1, 2);
+    }
 }
 
 #[test]

@@ -108,6 +108,7 @@ the [manual](../README.md#documentation) describes the present.
 
 - [One shared config, joining, and formatting](config-and-joining.md)
 - [What a certificate may do, and when it stops](access.md)
+- [Tenants: ids in certificates and frontends, and quotas without the store](tenants.md)
 - [The planned restart](planned-restart.md)
 - [Rebalancing](rebalancing.md)
 - [The rate of a rebuild](rebuild-rate.md)

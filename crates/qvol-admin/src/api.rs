@@ -12,7 +12,7 @@ use axum::{
 };
 use qvol_catalog::Operation;
 use qvol_core::{Call, HostCall, VolumeCall, VolumeId, VolumeSelector, VolumeState};
-use qvol_transport::{credentials::Role, wire::WIRE_VERSIONS};
+use qvol_transport::{credentials::Identity, wire::WIRE_VERSIONS};
 use serde::{Deserialize, de::DeserializeOwned};
 use utoipa::{
     IntoParams, OpenApi,
@@ -22,7 +22,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     commands::CommandTarget, maintenance::find_host, service::Service,
-    surveyed_volume::SurveyedVolume, *,
+    surveyed_volume::SurveyedVolume, tenant_access::Scope, *,
 };
 
 /// Long enough for a takeover, after which the new controller answers.
@@ -84,6 +84,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .merge(disks::build_router())
         .merge(snapshots::build_router())
         .merge(images::build_router())
+        .merge(tenants::build_router())
         .split_for_parts();
     add_error_responses(&mut document);
     let full =
@@ -93,7 +94,9 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .fallback(async || ApiError::not_found("no such path; see /openapi.json"))
         .method_not_allowed_fallback(async || {
             ApiError::invalid("the path does not take this method; see /openapi.json")
-        });
+        })
+        // Last, so that it covers every route.
+        .layer(from_fn_with_state(service.clone(), tenant_access::confine_tenant));
     (full.with_state(service.clone()), Router::from(read_only).with_state(service.clone()))
 }
 
@@ -253,22 +256,23 @@ impl Service {
         })
     }
 
-    async fn build_status(&self) -> ApiResult<StatusReport> {
-        let survey = self.cluster.survey_all().await?;
+    async fn build_status(&self, scope: Scope) -> ApiResult<StatusReport> {
+        let survey = self.cluster.survey_visible(scope).await?;
         let node = survey.get_name(self.cluster.node.get_node_id());
-        Ok(diagnosis::build_status(
+        let status = diagnosis::build_status(
             &survey,
             node,
             self.catalog.get_health().into(),
             &self.credentials.list_expiries(),
             &self.seeds,
-        ))
+        );
+        Ok(if scope.0.is_some() { tenant_access::restrict_status(status, &survey) } else { status })
     }
 }
 
 /// This node's metrics, in the OpenMetrics text format. Also on the read-only listener.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, description = "Success", body = String)))]
-async fn get_metrics(State(service): Shared) -> impl IntoResponse {
+async fn get_metrics(State(service): Shared, Scope(tenant): Scope) -> impl IntoResponse {
     let cluster = &service.cluster;
     let (host, catalog) =
         tokio::join!(cluster.get_host_status(cluster.node.get_node_id()), cluster.get_catalog());
@@ -278,6 +282,7 @@ async fn get_metrics(State(service): Shared) -> impl IntoResponse {
         None => Vec::new(),
     };
     let scrape = metrics::Scrape {
+        tenant,
         host,
         catalog,
         volumes_without_voters,
@@ -292,14 +297,18 @@ async fn get_metrics(State(service): Shared) -> impl IntoResponse {
 
 /// Like `/v1/status`, but up to a few seconds old. Also on the read-only listener.
 #[utoipa::path(get, path = "/v1/status/recent", responses((status = OK, description = "Success", body = StatusReport)))]
-async fn get_recent_status(State(service): Shared) -> JsonResult<Arc<StatusReport>> {
-    service.status_cache.get_or_build(service.build_status()).await.map(Json)
+async fn get_recent_status(State(service): Shared, scope: Scope) -> JsonResult<Arc<StatusReport>> {
+    if scope.0.is_some() {
+        return Ok(Json(service.build_status(scope).await?.into()));
+    }
+    service.status_cache.get_or_build(service.build_status(scope)).await.map(Json)
 }
 
 /// The recent latency of this node's NBD clients, oldest first. Also on the read-only listener.
 #[utoipa::path(get, path = "/v1/latency", responses((status = OK, description = "Success", body = Vec<LatencySample>)))]
-async fn get_latency(State(service): Shared) -> Json<Vec<LatencySample>> {
-    Json(service.latency.list_samples())
+async fn get_latency(State(service): Shared, scope: Scope) -> Json<Vec<LatencySample>> {
+    // The samples cover all tenants.
+    Json(if scope.0.is_some() { Vec::new() } else { service.latency.list_samples() })
 }
 
 /// This node's name. It answers only if the node's event loop does, and its certificate is not revoked.
@@ -323,14 +332,14 @@ async fn get_certificates(State(service): Shared) -> Json<CertificateReport> {
 
 /// The store, hosts, volumes by state, resyncs, and what needs attention.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "Success", body = StatusReport)))]
-async fn get_status(State(service): Shared) -> JsonResult<StatusReport> {
-    service.build_status().await.map(Json)
+async fn get_status(State(service): Shared, scope: Scope) -> JsonResult<StatusReport> {
+    service.build_status(scope).await.map(Json)
 }
 
 /// All volumes, by name.
 #[utoipa::path(get, path = "/v1/volumes", responses((status = OK, description = "Success", body = Vec<VolumeReport>)))]
-async fn list_volumes(State(service): Shared) -> JsonResult<Vec<VolumeReport>> {
-    let volumes = service.cluster.survey_all().await?.list_volumes();
+async fn list_volumes(State(service): Shared, scope: Scope) -> JsonResult<Vec<VolumeReport>> {
+    let volumes = service.cluster.survey_visible(scope).await?.list_volumes();
     Ok(Json(volumes.into_iter().map(|volume| volume.report).collect()))
 }
 
@@ -338,9 +347,11 @@ async fn list_volumes(State(service): Shared) -> JsonResult<Vec<VolumeReport>> {
 #[utoipa::path(post, path = "/v1/volumes", request_body = CreateRequest, responses((status = OK, description = "Success", body = Vec<CreateOutcome>)))]
 async fn create_volumes(
     State(service): Shared,
+    scope: Scope,
     Body(request): Body<CreateRequest>,
 ) -> JsonResult<Vec<CreateOutcome>> {
-    service.create_volumes(request, None).await.map(Json)
+    let tenant = service.select_tenant(scope, request.tenant.as_deref()).await?;
+    service.create_volumes(request, tenant, None).await.map(Json)
 }
 
 /// One volume, with its recent events.
@@ -379,11 +390,18 @@ async fn get_version(
 #[utoipa::path(post, path = "/v1/volumes/{name}/commands", params(Name, IdQuery), request_body = CommandRequest, responses((status = OK, description = "Success", body = CommandReport)))]
 async fn send_command(
     State(service): Shared,
-    Extension(role): Extension<Role>,
+    Extension(caller): Extension<Identity>,
     Selected(selector): Selected,
     Body(request): Body<CommandRequest>,
 ) -> JsonResult<CommandReport> {
-    authorization::check_permission(role, request.action.get_permission(), "run this command")?;
+    authorization::check_permission(
+        caller.role,
+        request.action.get_permission(),
+        "run this command",
+    )?;
+    if caller.tenant.is_some() && !request.action.is_allowed_for_tenant() {
+        return Err(tenant_access::build_refusal("run this command"));
+    }
     service.cluster.check_selector(&selector, request.expected.id).await?;
     service.send_command(&selector.name, &request).await.map(Json)
 }
@@ -411,11 +429,12 @@ async fn abandon_volume(
 #[utoipa::path(put, path = "/v1/volumes/{name}/size", params(Name, IdQuery), request_body = ResizeRequest, responses((status = OK, description = "Success")))]
 async fn resize_volume(
     State(service): Shared,
-    Selected(selector): Selected,
+    Selected(mut selector): Selected,
     Body(ResizeRequest { size_bytes, allow_oversize }): Body<ResizeRequest>,
 ) -> ApiResult<()> {
     service.check_volume_size(size_bytes, allow_oversize).await?;
-    service.resize_volume(selector, size_bytes).await
+    let permit = service.check_resize_quota(&mut selector, size_bytes).await?;
+    permit.run_operation(async move { service.resize_volume(selector, size_bytes).await }).await
 }
 
 /// Starts to replace the replica on one host. The volume's `is_moving` is true until that ends.
@@ -513,9 +532,10 @@ async fn set_limits(
 #[utoipa::path(get, path = "/v1/top", params(TopQuery), responses((status = OK, description = "Success", body = TopReport)))]
 async fn get_top(
     State(service): Shared,
+    scope: Scope,
     Options(query): Options<TopQuery>,
 ) -> JsonResult<TopReport> {
-    usage::build_top(&service.cluster, query).await.map(Json)
+    usage::build_top(&service.cluster, scope, query).await.map(Json)
 }
 
 /// Starts to verify every replica of a volume against its checksums.

@@ -6,17 +6,22 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use qvol_transport::credentials::{Permission, Role};
+use qvol_transport::credentials::{Identity, Permission, Role};
+use tracing::Instrument;
 
 use crate::{ApiError, ApiResult, ErrorKind};
+
+/// Of the line that names the caller of a change. No rate limit applies to it.
+pub const AUDIT_LOG_TARGET: &str = "qvol_admin::audit";
 
 /// The operations that change nothing, and use POST only for its body.
 const READ_ONLY_POST_PATHS: [&str; 1] = ["/v1/ok-to-stop"];
 
 /// Middleware around every route, so that a new route is closed to all but admins unless it is a GET.
-/// Handlers find the role in the request's extensions.
+/// Handlers find the identity in the request's extensions. Each change is logged with its caller.
 pub async fn authorize_request(
-    State(role): State<Role>,
+    State(identity): State<Identity>,
+    axum::Extension(serial): axum::Extension<crate::policy::CallerSerial>,
     mut request: Request,
     next: Next,
 ) -> ApiResult<Response> {
@@ -28,9 +33,16 @@ pub async fn authorize_request(
         Method::POST if is_command_path(path) => Permission::DeclareMigration,
         _ => Permission::Administer,
     };
-    check_permission(role, permission, &format!("{method} {path}"))?;
-    request.extensions_mut().insert(role);
-    Ok(next.run(request).await)
+    let Identity { role, name, tenant, .. } = &identity;
+    check_permission(*role, permission, &format!("{method} {path}"))?;
+    let mut span = tracing::Span::none();
+    if permission != Permission::ReadStatus {
+        let (serial, tenant) = (&*serial.0, tenant.map(tracing::field::display));
+        span = tracing::info_span!("caller", %role, name, tenant, serial);
+        tracing::info!(target: AUDIT_LOG_TARGET, parent: &span, %method, uri = %request.uri(), "admin request");
+    }
+    request.extensions_mut().insert(identity);
+    Ok(next.run(request).instrument(span).await)
 }
 
 fn is_command_path(path: &str) -> bool {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{ApiError, ApiResult, service::Service, survey::Survey};
+use crate::{ApiError, ApiResult, service::Service, survey::Survey, tenant_access::Scope};
 
 /// A volume of this size is accepted on any disks, because tests and demos write little of it.
 const MAX_UNCHECKED_SIZE_BYTES: u64 = 256 << 30;
@@ -52,6 +52,9 @@ pub struct CapacityReport {
     /// By label. Hosts without one are in no rack.
     pub racks: BTreeMap<String, SpaceReport>,
     pub hosts: BTreeMap<String, SpaceReport>,
+    /// A tenant's certificate gets only its own entry, and nothing in the other fields.
+    #[serde(default)]
+    pub tenants: Vec<crate::TenantReport>,
     /// These did not answer, and are in no sum.
     pub unreachable_hosts: Vec<String>,
 }
@@ -90,11 +93,17 @@ pub fn build_router() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(pause_rebalancing, resume_rebalancing))
 }
 
-/// Capacity, and used and provisioned bytes, by cluster, rack and host.
+/// Capacity, and used and provisioned bytes, by cluster, rack, host and tenant.
 #[utoipa::path(get, path = "/v1/capacity", responses((status = OK, description = "Success", body = CapacityReport)))]
-async fn get_capacity(State(service): State<Arc<Service>>) -> ApiResult<Json<CapacityReport>> {
+async fn get_capacity(
+    State(service): State<Arc<Service>>,
+    scope: Scope,
+) -> ApiResult<Json<CapacityReport>> {
     let survey = service.cluster.survey_all().await?;
-    let mut report = CapacityReport::default();
+    let mut report = CapacityReport { tenants: survey.list_tenants(scope), ..<_>::default() };
+    if scope.0.is_some() {
+        return Ok(Json(report));
+    }
     for (node, host) in survey.catalog.hosts.iter() {
         let Some(status) = survey.answers.get(node) else {
             report.unreachable_hosts.push(host.name.clone());

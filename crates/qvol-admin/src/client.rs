@@ -371,6 +371,33 @@ impl Client {
         self.get("/v1/capacity")
     }
 
+    pub fn list_tenants(&self) -> ApiResult<Vec<TenantReport>> {
+        self.get("/v1/tenants")
+    }
+
+    pub fn create_tenant(&self, name: &str, request: QuotaRequest) -> ApiResult<()> {
+        self.send(Method::POST, &format_path("tenants", name, "")?, Some(request))
+    }
+
+    pub fn set_quota(&self, name: &str, request: QuotaRequest) -> ApiResult<()> {
+        self.send(Method::PUT, &format_path("tenants", name, "")?, Some(request))
+    }
+
+    pub fn delete_tenant(&self, name: &str) -> ApiResult<()> {
+        self.send(Method::DELETE, &format_path("tenants", name, "")?, None::<()>)
+    }
+
+    pub fn set_image_shared(
+        &self,
+        volume: &VolumeSelector,
+        snapshot: &SnapshotSelector,
+        is_shared: bool,
+    ) -> ApiResult<ImageSubject> {
+        let method = if is_shared { Method::PUT } else { Method::DELETE };
+        let path = format_volume_path(volume, &format!("/snapshots/{snapshot}/sharing"))?;
+        self.send(method, &path, None::<()>)
+    }
+
     pub fn get_rebalance(&self) -> ApiResult<RebalanceReport> {
         self.get("/v1/rebalance")
     }

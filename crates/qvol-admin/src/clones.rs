@@ -9,6 +9,7 @@ use std::{
 use axum::{Json, extract::State};
 use qvol_core::{
     Call, HostCall, ImageId, NodeId, PublishProgress, PublishRequest, REPLICA_COUNT, Reply,
+    SnapshotSelector, VolumeSelector,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -19,6 +20,7 @@ use crate::{
     api::{Body, IdQuery, JsonResult, Name, Selected, Shared},
     service::Service,
     snapshots::{SelectedSnapshot, SnapshotParameter},
+    tenant_access::Scope,
     *,
 };
 
@@ -50,6 +52,9 @@ pub struct CloneRequest {
     pub nodes: Vec<String>,
     /// One more of `nodes`, unless it is down, draining or full.
     pub near: Option<String>,
+    /// The tenant that owns the volumes. A tenant's certificate implies its own. By default, the snapshot's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -74,6 +79,29 @@ fn count_holders(progress: &PublishProgress) -> usize {
 }
 
 impl Service {
+    /// As [`Service::resolve_image`]. A tenant learns nothing about a snapshot that it may not clone.
+    async fn resolve_visible_image(
+        &self,
+        scope: Scope,
+        volume: &VolumeSelector,
+        snapshot: &SnapshotSelector,
+    ) -> ApiResult<PublishRequest> {
+        let result = self.resolve_image(volume, snapshot).await;
+        let Some(tenant) = scope.0 else { return result };
+        let is_visible = match &result {
+            Ok(source) => {
+                self.cluster.get_catalog().await?.policy.may_clone(tenant, &source.origin)
+            }
+            Err(_) => self.cluster.find_own_volume(tenant, volume).await.is_ok(),
+        };
+        if is_visible {
+            return result;
+        }
+        Err(ApiError::not_found(format!(
+            "{volume}/{snapshot} is neither this tenant's nor shared, or its hosts did not answer; see `qvol image list`"
+        )))
+    }
+
     /// Returns the hosts that must get a replica.
     async fn list_required_hosts(&self, request: &CloneRequest) -> ApiResult<Vec<String>> {
         let (catalog, mut nodes) = (self.cluster.get_catalog().await?, request.nodes.clone());
@@ -162,9 +190,14 @@ async fn clone_snapshot(
     State(service): Shared,
     Selected(volume): Selected,
     SelectedSnapshot(snapshot): SelectedSnapshot,
+    scope: Scope,
     Body(request): Body<CloneRequest>,
 ) -> JsonResult<CloneReport> {
-    let source = service.resolve_image(&volume, &snapshot).await?;
+    let source = service.resolve_visible_image(scope, &volume, &snapshot).await?;
+    let policy = service.cluster.get_catalog().await?.policy;
+    let is_deleted = |id: &_| policy.tenants.get(id).is_some_and(|tenant| tenant.is_deleted);
+    let tenant = service.select_tenant(scope, request.tenant.as_deref()).await?;
+    let tenant = tenant.or(source.origin.tenant.filter(|id| !is_deleted(id)));
     let image_bytes = source.origin.size_bytes;
     let size_bytes = request.size_bytes.unwrap_or(image_bytes);
     if size_bytes < image_bytes {
@@ -177,7 +210,10 @@ async fn clone_snapshot(
     service.check_volume_size(size_bytes, allow_oversize).await?;
 
     let mut nodes = service.list_required_hosts(&request).await?;
-    let clone_count = request.names.len() + request.further_count as usize;
+    // Clones that exceed the quota must not spread the image.
+    let max_count = service.find_quota(tenant).await?.map_or(u64::MAX, |quota| quota / size_bytes);
+    let clone_count =
+        (request.names.len() + request.further_count as usize).min(max_count as usize);
     let mut result = service.prepare_image(&source, &nodes, clone_count).await;
     // The near host may lack the space for the image.
     if result.as_ref().is_err_and(|it| it.kind == ErrorKind::Refused) && nodes != request.nodes {
@@ -189,9 +225,15 @@ async fn clone_snapshot(
     let mut outcomes = Vec::new();
     if let Some(image) = progress.image.filter(|_| !request.names.is_empty()) {
         let CloneRequest { names, generate_names, .. } = request;
-        let request =
-            CreateRequest { names, generate_names, size_bytes, allow_oversize: true, nodes };
-        outcomes = service.create_volumes(request, Some(image.into())).await?;
+        let request = CreateRequest {
+            names,
+            generate_names,
+            size_bytes,
+            allow_oversize: true,
+            nodes,
+            tenant: None,
+        };
+        outcomes = service.create_volumes(request, tenant, Some(image.into())).await?;
     }
     Ok(Json(CloneReport { publication, outcomes }))
 }

@@ -31,6 +31,7 @@ impl Service {
         copies.retain(|(_, copy)| copy.condition != ReplicaCondition::Diverged);
         let unconfirmed = VolumeVersion {
             id,
+            tenant_id: volume.location.tenant,
             version: None,
             nodes: volume.location.nodes.iter().map(|node| survey.get_name(*node)).collect(),
             has_writer: false,

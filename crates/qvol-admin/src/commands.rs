@@ -23,6 +23,9 @@ pub(crate) const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct VolumeVersion {
     #[schema(value_type = String)]
     pub id: VolumeId,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u32>)]
+    pub tenant_id: Option<qvol_core::TenantId>,
     /// The config's version, as a majority has just confirmed. Null if no majority answered.
     #[schema(value_type = Option<Object>)]
     pub version: Option<ConfigVersion>,
@@ -97,6 +100,22 @@ pub enum RequestedAction {
 }
 
 impl RequestedAction {
+    /// The limits protect other tenants, so only the operator changes them.
+    pub(crate) fn is_allowed_for_tenant(&self) -> bool {
+        use RequestedAction::*;
+        match self {
+            Delete | FenceWriter | ForceDelete | Handover(_) | Migrate { .. } | CancelMigration => {
+                true
+            }
+            Unfence(_)
+            | CreateSnapshot { .. }
+            | DeleteSnapshot(_)
+            | RevertToSnapshot { .. }
+            | Cancel => true,
+            SetLimits(_) => false,
+        }
+    }
+
     pub(crate) fn get_permission(&self) -> Permission {
         match self {
             Self::Migrate { .. } | Self::CancelMigration | Self::Cancel => {

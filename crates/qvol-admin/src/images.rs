@@ -72,6 +72,9 @@ impl From<&ImageOrigin> for ImageSubject {
 pub struct ImageReport {
     #[serde(flatten)]
     pub subject: ImageSubject,
+    /// Every tenant may clone it.
+    #[serde(default)]
+    pub is_shared: bool,
     /// What one copy takes. Null, as is the hash, until a copy is whole.
     pub data_bytes: Option<u64>,
     pub content_hash: Option<String>,
@@ -196,6 +199,7 @@ impl Service {
                 volume_name: found.volume.clone(),
                 snapshot_name: found.name.clone(),
                 size_bytes: found.size_bytes,
+                tenant: version.tenant_id,
             };
             to_request(origin, self.locate_version(&version).await?.nodes)
         });
@@ -268,14 +272,18 @@ pub(crate) fn build_router() -> OpenApiRouter<Arc<Service>> {
 
 /// The images, from the hosts' own reports.
 #[utoipa::path(get, path = "/v1/images", responses((status = OK, description = "Success", body = Vec<ImageReport>)))]
-async fn list_images(State(service): Shared) -> JsonResult<Vec<ImageReport>> {
-    let survey = service.cluster.survey_all().await?;
+async fn list_images(
+    State(service): Shared,
+    scope: tenant_access::Scope,
+) -> JsonResult<Vec<ImageReport>> {
+    let survey = service.cluster.survey_visible(scope).await?;
     let mut reports = BTreeMap::new();
     for (node, slot, copy) in survey.list_image_copies() {
         let ImageOrigin { volume_name, snapshot_name, .. } = &copy.origin;
         let entry = reports.entry((volume_name, snapshot_name, copy.origin.get_id()));
         let report = entry.or_insert_with(|| ImageReport {
             subject: (&copy.origin).into(),
+            is_shared: survey.catalog.policy.is_shared(&copy.origin),
             data_bytes: None,
             content_hash: None,
             copies: Vec::new(),

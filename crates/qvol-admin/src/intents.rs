@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use qvol_catalog::{
     IntentError, Operation, OperationReply, OperationResult, StoreHealth, StoreState, VolumeSpec,
 };
-use qvol_core::{Call, CallError, Image, NameKind, VolumeCall, VolumeSelector};
+use qvol_core::{Call, CallError, Image, NameKind, TenantId, VolumeCall, VolumeSelector};
 
 use crate::{latency::get_unix_time, service::Service, *};
 
@@ -16,13 +16,15 @@ const RESIZE_TIMEOUT: Duration = Duration::from_secs(8);
 const INTENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Service {
-    /// With an `image` they are its clones.
+    /// With an `image` they are its clones. `tenant` is what `request.tenant` resolves to.
     pub async fn create_volumes(
         &self,
         request: CreateRequest,
+        tenant: Option<TenantId>,
         image: Option<Arc<Image>>,
     ) -> ApiResult<Vec<CreateOutcome>> {
-        let CreateRequest { names, generate_names, size_bytes, nodes, allow_oversize } = request;
+        let CreateRequest { names, generate_names, size_bytes, nodes, allow_oversize, .. } =
+            request;
         if !(1..=MAX_CREATE_BATCH).contains(&names.len()) || nodes.len() > qvol_core::REPLICA_COUNT
         {
             return Err(ApiError::invalid(format!(
@@ -38,9 +40,20 @@ impl Service {
             size_bytes,
             nodes: nodes.clone(),
             image: image.clone(),
+            tenant,
         });
-        let results =
-            self.catalog.create_volumes(specs.collect(), generate_names, CREATE_TIMEOUT).await?;
+        // A name that the tenant has fails by itself, as `--if-not-exists` expects, unless a
+        // concurrent delete frees it, and with it the old size.
+        let measure_growth = |existing: &tenant_quotas::Provisioning| {
+            let get_size = |name| existing.0.get(name).filter(|_| !generate_names).unwrap_or(&0);
+            names.iter().map(|name| size_bytes.saturating_sub(*get_size(name))).sum()
+        };
+        let permit = self.check_quota(tenant, measure_growth).await?;
+        let (catalog, specs) = (self.catalog.clone(), specs.collect());
+        let create =
+            async move { Ok(catalog.create_volumes(specs, generate_names, CREATE_TIMEOUT).await?) };
+        tracing::info!(?names, generate_names, size_bytes, "admin request: create");
+        let results = permit.run_operation(create).await?;
         let outcomes = names.into_iter().zip(results).map(|(name, result)| match result {
             Ok(location) if generate_names => CreateOutcome {
                 name: NameKind::Generated.format_name(&name, location.volume),

@@ -123,7 +123,9 @@ impl TlsServer {
             let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
             let certificate =
                 self.credentials.track_peer(chain, address, None).map_err(io::Error::other)?;
-            let is_admin = certificate.get_role().has_permission(Permission::Administer);
+            // No tenant may use up the connections that the operator needs.
+            let is_admin = certificate.get_role().has_permission(Permission::Administer)
+                && certificate.get_identity().tenant.is_none();
             let permits = if is_admin { &self.admin_permits } else { &self.reader_permits };
             let quota = (!is_admin).then(|| self.reader_quotas.get_or_insert_quota(chain));
             let own_permit = match &quota {
@@ -134,13 +136,14 @@ impl TlsServer {
             Ok((stream, certificate, quota, (own_permit, permit)))
         };
         let (stream, certificate, quota, _permits) = slot.run(admit_client).await?;
-        let authorization = from_fn_with_state(certificate.get_role(), authorize_request);
+        let authorization =
+            from_fn_with_state(certificate.get_identity().clone(), authorize_request);
         // Nesting keeps the layer from being applied to each route for each connection.
         let router = Router::new()
             .fallback_service(self.router.clone())
             .layer(from_fn_with_state(quota, admit_request))
-            .layer(axum::Extension(crate::policy::CallerSerial(certificate.get_serial().into())))
-            .layer(authorization);
+            .layer(authorization)
+            .layer(axum::Extension(crate::policy::CallerSerial(certificate.get_serial().into())));
         tokio::select! {
             biased;
             error = wait_until_invalid(certificate) => Err(io::Error::other(error)),

@@ -18,8 +18,12 @@ use qvol_core::{
 };
 use qvol_transport::credentials::Role;
 
+use crate::tenant_access::{Scope, restrict_host_status};
+
 #[derive(Debug)]
 pub struct Scrape {
+    /// Limits the metrics to those of this tenant's volumes.
+    pub tenant: Option<qvol_core::TenantId>,
     /// `None` if the event loop did not answer.
     pub host: Option<HostStatus>,
     pub catalog: CatalogCopy,
@@ -50,6 +54,33 @@ impl Collector for Scrape {
             "1 if the event loop answered this scrape.",
             is_loop_up,
         )?;
+        let mut host = self.host.clone();
+        if let Some(host) = &mut host {
+            let id = host.host.get_id();
+            host.volumes.retain(|status| status.is_counted_by(id));
+            if let Some(tenant) = self.tenant {
+                restrict_host_status(host, &self.catalog, tenant);
+            }
+            write_volumes(&mut writer, host, &self.catalog)?;
+            let is_visible = |name: &&String| {
+                Scope(self.tenant)
+                    .includes(self.catalog.volumes.get(*name).and_then(|it| it.tenant))
+            };
+            writer.write_gauges(
+                "volume_without_voters",
+                "1 while no intact voter of the volume answers this node.",
+                "volume",
+                self.volumes_without_voters
+                    .iter()
+                    .filter(is_visible)
+                    .map(|name| (name.as_str(), 1.0)),
+            )?;
+            write_clients(&mut writer, host)?;
+            write_usage(&mut writer, host)?;
+        }
+        if self.tenant.is_some() {
+            return Ok(());
+        }
         let expiry = self.certificate_expiry.duration_since(SystemTime::UNIX_EPOCH);
         writer.write_gauge(
             "certificate_expiry_timestamp_seconds",
@@ -59,23 +90,12 @@ impl Collector for Scrape {
         write_store(&mut writer, &self.store)?;
         write_requests(&mut writer, &self.event_loop)?;
         write_connections(&mut writer, &self.event_loop)?;
-        if let Some(mut host) = self.host.clone() {
+        if let Some(host) = &host {
             let id = host.host.get_id();
-            host.volumes.retain(|status| status.is_counted_by(id));
-            let host = &host;
             write_host(&mut writer, host)?;
             let is_draining = self.catalog.policy.is_draining(id).into();
             writer.write_gauge("draining", "1 if the host admits no new replica.", is_draining)?;
             write_disks(&mut writer, host)?;
-            write_volumes(&mut writer, host, &self.catalog)?;
-            writer.write_gauges(
-                "volume_without_voters",
-                "1 while no intact voter of the volume answers this node.",
-                "volume",
-                self.volumes_without_voters.iter().map(|name| (name.as_str(), 1.0)),
-            )?;
-            write_clients(&mut writer, host)?;
-            write_usage(&mut writer, host)?;
             write_counters(&mut writer, host)?;
         }
         Ok(())

@@ -48,7 +48,7 @@ impl Quotas {
     }
 }
 
-/// Middleware that reads the body first, so that a silent client holds no permit. An admin has no `quota`.
+/// Middleware that reads the body first, so that a silent client holds no permit. The operator has no `quota`.
 pub async fn admit_request(
     State(quota): State<Option<Arc<Quota>>>,
     request: Request,
@@ -59,7 +59,8 @@ pub async fn admit_request(
         .await
         .map_err(|_| ApiError::invalid(format!("the request's body took over {BODY_TIMEOUT:?}")))?
         .map_err(|error| ApiError::invalid(format!("cannot read the request's body: {error}")))?;
-    let _permit = match &quota {
+    // A client asks for `/v1/node` to check on its own slow request, which holds a permit.
+    let _permit = match quota.as_ref().filter(|_| parts.uri.path() != "/v1/node") {
         Some(quota) => quota.request_permits.acquire().await.ok(),
         None => None,
     };

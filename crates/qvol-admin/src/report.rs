@@ -160,6 +160,9 @@ pub struct ResyncLimitsReport {
 pub struct VolumeReport {
     pub name: String,
     pub id: String,
+    /// Null if only certificates without a tenant see the volume.
+    #[serde(default)]
+    pub tenant: Option<String>,
     /// For a recovered volume, its name before the first recovery. Its disk serial derives from that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub original_name: Option<String>,
@@ -417,6 +420,9 @@ pub struct CreateRequest {
     /// Up to three hosts that each get a replica. The others are placed by rack and free space.
     #[serde(default)]
     pub nodes: Vec<String>,
+    /// The tenant that owns the volumes. A tenant's certificate implies its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
 }
 
 /// The outcome for one name of a [`CreateRequest`].

@@ -51,6 +51,7 @@ pub async fn serve(options: ServerOptions) -> io::Result<()> {
         latency: LatencyHistory::default(),
         spreading_images: Default::default(),
         held_origins: Default::default(),
+        quota_locks: Default::default(),
         status_cache: StatusCache::default(),
     });
     let (full_router, read_only_router) = api::build_routers(&service);

@@ -173,8 +173,11 @@ pub(crate) fn build_router() -> OpenApiRouter<Arc<Service>> {
 
 /// The snapshots of all volumes, from the hosts' own reports.
 #[utoipa::path(get, path = "/v1/snapshots", responses((status = OK, description = "Success", body = Vec<SnapshotReport>)))]
-async fn list_all_snapshots(State(service): Shared) -> JsonResult<Vec<SnapshotReport>> {
-    let volumes = service.cluster.survey_all().await?.list_volumes();
+async fn list_all_snapshots(
+    State(service): Shared,
+    scope: tenant_access::Scope,
+) -> JsonResult<Vec<SnapshotReport>> {
+    let volumes = service.cluster.survey_visible(scope).await?.list_volumes();
     Ok(Json(volumes.into_iter().flat_map(|volume| volume.report.snapshots).collect()))
 }
 

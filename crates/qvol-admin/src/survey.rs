@@ -190,6 +190,7 @@ impl Survey {
         let report = VolumeReport {
             name: config.name.clone(),
             id: config.volume.to_string(),
+            tenant: config.tenant.map(|id| self.catalog.policy.format_tenant(id)),
             original_name: config.original_name.clone(),
             size_bytes: config.size_bytes,
             state,
@@ -336,6 +337,7 @@ impl Survey {
         let report = VolumeReport {
             name: name.to_owned(),
             id: location.volume.to_string(),
+            tenant: location.tenant.map(|id| self.catalog.policy.format_tenant(id)),
             original_name: None,
             size_bytes: 0,
             state: VolumeState::Unknown,

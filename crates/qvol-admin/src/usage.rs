@@ -181,7 +181,11 @@ impl TopOrder {
 }
 
 /// Asks every host for only its volumes with recent requests.
-pub(crate) async fn build_top(cluster: &Cluster, query: TopQuery) -> ApiResult<TopReport> {
+pub(crate) async fn build_top(
+    cluster: &Cluster,
+    scope: crate::tenant_access::Scope,
+    query: TopQuery,
+) -> ApiResult<TopReport> {
     let hosts = cluster.get_catalog().await?.hosts;
     let nodes = Vec::from_iter(hosts.keys().copied());
     let call = HostCall::ListBusyVolumes { first_volume: VolumeId::default() };
@@ -195,6 +199,7 @@ pub(crate) async fn build_top(cluster: &Cluster, query: TopQuery) -> ApiResult<T
         }
     }
     unreachable_hosts.sort();
+    statuses.retain(|(_, status)| scope.includes(status.config.tenant));
     // A deposed controller may not know of its successor yet.
     statuses.sort_by_key(|(_, status)| (status.config.volume, Reverse(status.config.version)));
     statuses.dedup_by_key(|(_, status)| status.config.volume);

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use qvol_core::{Command, CommandOutcome, Image, LogIndex, VolumeId, VolumeLocation};
+use qvol_core::{
+    Command, CommandOutcome, Image, ImageId, LogIndex, TenantId, VolumeId, VolumeLocation,
+};
 use serde::{Deserialize, Serialize};
 
 /// The most volumes that one [`Operation::CreateVolumes`] takes.
@@ -19,6 +21,8 @@ pub struct VolumeSpec {
     /// Makes the volume a clone. Only the hosts that have published this image get a replica.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub image: Option<Arc<Image>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<TenantId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,7 +39,11 @@ pub enum Operation {
     },
     /// Sends one step of a delete, and records a deletion if the store is up. It is no intent.
     /// Returns [`OperationReply::Outcome`], which is done if the volume is deleted by any command.
-    SendDeleteCommand { name: String, location: VolumeLocation, command: Command },
+    SendDeleteCommand {
+        name: String,
+        location: VolumeLocation,
+        command: Command,
+    },
     /// Deletes the volume once it has a majority, unless it has a write past both `last_index` and
     /// `tail`, which is the epoch number and index of the newest entry that a replica holds.
     QueueDelete {
@@ -45,7 +53,10 @@ pub enum Operation {
         tail: Option<(u64, LogIndex)>,
     },
     /// Hides a volume that has no majority, and keeps its name reserved. It deletes no replica.
-    AbandonVolume { name: String, volume: VolumeId },
+    AbandonVolume {
+        name: String,
+        volume: VolumeId,
+    },
     /// Returns [`OperationReply::IsDeleted`]: whether the store has a record of the deletion.
     CheckDeletion(VolumeId),
     /// Returns [`OperationReply::Record`]: the store's record of this name.
@@ -60,13 +71,27 @@ pub enum Operation {
     CancelDrain(String),
     /// Forgets a host and bans its certificates, unless another was removed since the caller read
     /// `removal_count` from [`qvol_core::ClusterPolicy::count_removals`].
-    RemoveHost { name: String, removal_count: u64 },
+    RemoveHost {
+        name: String,
+        removal_count: u64,
+    },
     /// Takes the form of [`qvol_core::ClusterPolicy::revoked_serials`].
     RevokeCertificate(String),
     /// Raises the cluster's version to this feature level, if every host has it.
     FinalizeUpgrade(u32),
     /// The moves in progress finish.
     SetRebalancingPaused(bool),
+    CreateTenant {
+        name: String,
+        quota_bytes: Option<u64>,
+    },
+    SetQuota {
+        tenant: TenantId,
+        quota_bytes: Option<u64>,
+    },
+    /// Revokes its certificates. The caller checks that it has no volumes.
+    DeleteTenant(TenantId),
+    SetImageShared(ImageId, bool),
     /// Returns [`OperationReply::Intents`].
     ListIntents,
 }
@@ -125,6 +150,8 @@ pub struct PendingIntent {
     /// The volume's or the host's name.
     pub name: String,
     pub volume: Option<VolumeId>,
+    /// Set for a create of a tenant's volume.
+    pub tenant: Option<TenantId>,
     /// Set for a create or a resize.
     pub size_bytes: Option<u64>,
     /// When it was recorded, in seconds since 1970.

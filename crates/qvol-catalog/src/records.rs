@@ -114,6 +114,9 @@ pub struct VolumeRecord {
     /// See [`VolumeConfig::created_unix_time`].
     #[serde(default)]
     pub created_unix_time: u64,
+    /// See [`VolumeConfig::tenant`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<qvol_core::TenantId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovered_from: Option<VolumeId>,
     /// See [`VolumeConfig::name_owner`].
@@ -138,6 +141,7 @@ impl From<&VolumeConfig> for VolumeRecord {
             host_generations: location.host_generations,
             version: (config.version.epoch.number, config.version.generation),
             created_unix_time: config.created_unix_time,
+            tenant: config.tenant,
             recovered_from: config.recovered_from,
             name_owner: config.name_owner.clone(),
             duplicates: Vec::new(),
@@ -149,7 +153,8 @@ impl From<&VolumeConfig> for VolumeRecord {
 impl VolumeRecord {
     /// Returns the record of a volume that no host has reported. Its size is 0 until one does.
     pub(crate) fn from_location(location: VolumeLocation) -> Self {
-        let VolumeLocation { volume, nodes, host_generations, created_unix_time } = location;
+        let VolumeLocation { volume, nodes, host_generations, created_unix_time, tenant } =
+            location;
         Self {
             volume,
             size_bytes: 0,
@@ -157,6 +162,7 @@ impl VolumeRecord {
             host_generations,
             version: (0, 0),
             created_unix_time,
+            tenant,
             recovered_from: None,
             name_owner: None,
             duplicates: Vec::new(),
@@ -191,8 +197,8 @@ impl VolumeRecord {
 
     pub fn get_location(&self) -> VolumeLocation {
         let (nodes, host_generations) = (self.nodes.clone(), self.host_generations.clone());
-        let Self { volume, created_unix_time, .. } = *self;
-        VolumeLocation { volume, nodes, host_generations, created_unix_time }
+        let Self { volume, created_unix_time, tenant, .. } = *self;
+        VolumeLocation { volume, nodes, host_generations, created_unix_time, tenant }
     }
 
     /// Whether the two have the same volume, size, hosts and owner of their name.
@@ -200,6 +206,7 @@ impl VolumeRecord {
         (self.volume, self.size_bytes, &self.nodes, &self.name_owner)
             == (other.volume, other.size_bytes, &other.nodes, &other.name_owner)
             && self.host_generations == other.host_generations
+            && self.tenant == other.tenant
     }
 }
 
@@ -364,6 +371,17 @@ impl Intent {
         let unix_time = self.unix_time;
         let last_error = last_error.or_else(|| self.last_error.clone());
         let (name, diverged_volumes) = (name.clone(), Vec::new());
-        PendingIntent { kind, name, volume, size_bytes, unix_time, last_error, diverged_volumes }
+        let tenant =
+            if let Action::Create { spec, .. } = &self.action { spec.tenant } else { None };
+        PendingIntent {
+            kind,
+            name,
+            volume,
+            tenant,
+            size_bytes,
+            unix_time,
+            last_error,
+            diverged_volumes,
+        }
     }
 }

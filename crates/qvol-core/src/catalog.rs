@@ -72,12 +72,21 @@ pub struct VolumeLocation {
     /// See [`VolumeConfig::created_unix_time`].
     #[serde(default)]
     pub created_unix_time: u64,
+    /// See [`VolumeConfig::tenant`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<crate::TenantId>,
 }
 
 impl VolumeLocation {
-    /// Returns a location that says nothing about generations or the creation time.
+    /// Returns a location that says nothing about generations, the creation time or the tenant.
     pub fn new(volume: VolumeId, nodes: Vec<NodeId>) -> Self {
-        Self { volume, nodes, host_generations: BTreeMap::new(), created_unix_time: 0 }
+        Self {
+            volume,
+            nodes,
+            host_generations: BTreeMap::new(),
+            created_unix_time: 0,
+            tenant: None,
+        }
     }
 
     pub fn from_members(volume: VolumeId, members: impl IntoIterator<Item = Member>) -> Self {
@@ -104,8 +113,12 @@ impl VolumeLocation {
 
 impl From<&VolumeConfig> for VolumeLocation {
     fn from(config: &VolumeConfig) -> Self {
-        let created_unix_time = config.created_unix_time;
-        Self { created_unix_time, ..Self::from_members(config.volume, config.get_members()) }
+        let VolumeConfig { created_unix_time, tenant, .. } = *config;
+        Self {
+            created_unix_time,
+            tenant,
+            ..Self::from_members(config.volume, config.get_members())
+        }
     }
 }
 

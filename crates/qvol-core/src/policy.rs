@@ -10,7 +10,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{ImageId, MAX_SHARED_IMAGE_COUNT, MAX_TENANT_COUNT, NodeId, TenantId, TenantPolicy};
 
 /// The feature level of release 0.3.0.
 pub const BASE_FEATURE_LEVEL: u32 = 1;
@@ -59,6 +59,10 @@ pub struct ClusterPolicy {
     pub cluster_version: u32,
     /// The rebalancer starts no move. Drains and replacements continue.
     pub is_rebalancing_paused: Versioned<bool>,
+    /// A deleted tenant stays, so that its certificates remain refused and its id is not reused.
+    pub tenants: BTreeMap<TenantId, TenantPolicy>,
+    /// Whether every tenant may clone the image.
+    pub shared_images: BTreeMap<ImageId, Versioned<bool>>,
 }
 
 impl ClusterPolicy {
@@ -113,9 +117,18 @@ impl ClusterPolicy {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        let Self { hosts, revoked_serials, cluster_version, is_rebalancing_paused } = other;
+        let Self {
+            hosts,
+            revoked_serials,
+            cluster_version,
+            is_rebalancing_paused,
+            tenants,
+            shared_images,
+        } = other;
+        merge_maps(&mut self.tenants, tenants);
+        merge_maps(&mut self.shared_images, shared_images);
         self.is_rebalancing_paused = self.is_rebalancing_paused.max(*is_rebalancing_paused);
-        hosts.iter().for_each(|(node, host)| self.merge_host(*node, *host));
+        merge_maps(&mut self.hosts, hosts);
         self.revoked_serials.extend(revoked_serials.iter().cloned());
         self.cluster_version = self.cluster_version.max(*cluster_version);
     }
@@ -133,6 +146,16 @@ impl ClusterPolicy {
                  the limit"
             ));
         }
+        if self.tenants.len() > MAX_TENANT_COUNT.max(previous.tenants.len()) {
+            return Err(format!(
+                "the cluster has had {MAX_TENANT_COUNT} tenants, which is the limit"
+            ));
+        }
+        if self.shared_images.len() > MAX_SHARED_IMAGE_COUNT.max(previous.shared_images.len()) {
+            return Err(format!(
+                "the cluster has shared {MAX_SHARED_IMAGE_COUNT} images, which is the limit"
+            ));
+        }
         if self.revoked_serials.len() > MAX_REVOKED_SERIAL_COUNT.max(previous.revoked_serials.len())
         {
             return Err(format!(
@@ -148,6 +171,15 @@ impl ClusterPolicy {
         let mut hasher = std::hash::DefaultHasher::new();
         self.hash(&mut hasher);
         hasher.finish()
+    }
+}
+
+/// Keeps the greater value of each key.
+fn merge_maps<K: Ord + Copy, V: Ord + Clone>(known: &mut BTreeMap<K, V>, other: &BTreeMap<K, V>) {
+    for (key, value) in other {
+        if known.get(key) < Some(value) {
+            known.insert(*key, value.clone());
+        }
     }
 }
 

@@ -44,7 +44,9 @@ enum Command {
     Host(commands::host::HostArgs),
     /// List, add, drain and remove the disks of hosts
     Disk(commands::disk::DiskArgs),
-    /// Show capacity, and used and provisioned space, by cluster, rack and host
+    /// Create, list and delete tenants, and set their quotas
+    Tenant(commands::tenant::TenantArgs),
+    /// Show capacity, and used and provisioned space, by cluster, rack, host and tenant
     Df(commands::df::DfArgs),
     /// Show, pause and resume the automatic moves of replicas
     Rebalance(commands::rebalance::RebalanceArgs),
@@ -100,6 +102,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Image(arguments) => arguments.run(&load_config()?),
         Command::Host(arguments) => arguments.run(&load_config()?),
         Command::Disk(arguments) => arguments.run(&load_config()?),
+        Command::Tenant(arguments) => arguments.run(&load_config()?),
         Command::Df(arguments) => arguments.run(&load_config()?),
         Command::Rebalance(arguments) => arguments.run(&load_config()?),
         Command::Upgrade(arguments) => arguments.run(&load_config()?),

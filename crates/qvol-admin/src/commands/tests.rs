@@ -46,6 +46,7 @@ impl CommandTarget for ScriptedTarget {
             _ => format_guest_id(handover_count),
         };
         let mut version = VolumeVersion {
+            tenant_id: None,
             id: VOLUME,
             version: Some(ConfigVersion { generation, ..ConfigVersion::default() }),
             nodes: Vec::new(),

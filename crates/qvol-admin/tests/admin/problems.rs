@@ -195,6 +195,7 @@ fn clone_whose_image_no_replica_has_is_corrupt() {
         volume_name: "base".into(),
         snapshot_name: "golden".into(),
         size_bytes: 512,
+        tenant: None,
     };
     let image = Image { origin, content: ImageContent::default() };
     std::sync::Arc::make_mut(&mut fleet.get_controller("vm").config).image = Some(image.into());

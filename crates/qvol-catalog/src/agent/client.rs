@@ -139,6 +139,40 @@ pub(super) async fn run_operation(
             };
             request.change_policy(Transaction::default(), change).await?
         }
+        Operation::CreateTenant { name, quota_bytes } => {
+            let random_id = context.io.generate_id();
+            let change = |policy: &mut ClusterPolicy, _: &CatalogCopy, history| {
+                let tenant = super::policy::create_tenant(policy, &name, random_id)?;
+                super::policy::get_tenant(policy, tenant)?
+                    .quota_bytes
+                    .set_value(quota_bytes, history);
+                Ok(())
+            };
+            request.change_policy(Transaction::default(), change).await?
+        }
+        Operation::SetQuota { tenant, quota_bytes } => {
+            let change = |policy: &mut ClusterPolicy, _: &CatalogCopy, history| {
+                super::policy::get_tenant(policy, tenant)?
+                    .quota_bytes
+                    .set_value(quota_bytes, history);
+                Ok(())
+            };
+            request.change_policy(Transaction::default(), change).await?
+        }
+        Operation::DeleteTenant(tenant) => {
+            let change = |policy: &mut ClusterPolicy, _: &CatalogCopy, _| {
+                policy.tenants.entry(tenant).or_default().is_deleted = true;
+                Ok(())
+            };
+            request.change_policy(Transaction::default(), change).await?
+        }
+        Operation::SetImageShared(image, is_shared) => {
+            let change = |policy: &mut ClusterPolicy, _: &CatalogCopy, history| {
+                policy.shared_images.entry(image).or_default().set_value(is_shared, history);
+                Ok(())
+            };
+            request.change_policy(Transaction::default(), change).await?
+        }
         Operation::ListIntents => {
             let intents = request.retry_or_explain(async || describe_intents(context).await).await;
             return intents.map(OperationReply::Intents).map_err(IntentError::Unavailable);
@@ -183,12 +217,16 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
         | Operation::AbandonVolume { name, .. }
         | Operation::CancelCreate(name)
         | Operation::GetRecord(name)
+        | Operation::CreateTenant { name, .. }
         | Operation::RemoveHost { name, .. }
         | Operation::DrainHost(name)
         | Operation::CancelDrain(name) => validate_name(name),
         Operation::RevokeCertificate(_)
         | Operation::FinalizeUpgrade(_)
         | Operation::SetRebalancingPaused(_)
+        | Operation::SetQuota { .. }
+        | Operation::DeleteTenant(_)
+        | Operation::SetImageShared(..)
         | Operation::ListIntents
         | Operation::CheckDeletion(_) => Ok(()),
     }

@@ -264,6 +264,7 @@ pub(super) fn build_first_config(
     let mut config = VolumeConfig::new(volume, name, spec.size_bytes, members.to_vec());
     let is_named = |it: &&Member| spec.nodes.iter().any(|name| NodeId::from_name(name) == it.node);
     config.image = spec.image.clone();
+    config.tenant = spec.tenant;
     config.pinned_replicas = members.iter().filter(is_named).map(|it| it.replica).collect();
     config
 }

@@ -3,7 +3,9 @@
 use std::{rc::Rc, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use qvol_core::{BASE_FEATURE_LEVEL, CatalogCopy, ClusterPolicy, HostCall, NodeId};
+use qvol_core::{
+    BASE_FEATURE_LEVEL, CatalogCopy, ClusterPolicy, HostCall, NodeId, TenantId, TenantPolicy,
+};
 
 use super::{context::Context, io::Failure};
 use crate::{Guard, IntentError, Transaction, records::*};
@@ -54,6 +56,33 @@ pub(super) fn remove_host(
     }
     policy.ban_host(node, generation);
     Ok(())
+}
+
+/// A repeat with the same `random_id`, as after a commit whose reply was lost, finds its own tenant.
+pub(super) fn create_tenant(
+    policy: &mut ClusterPolicy,
+    name: &str,
+    random_id: u64,
+) -> Result<TenantId, IntentError> {
+    let mut id = TenantId(random_id as u32 % TenantId::MAX.0 + 1);
+    while policy.tenants.get(&id).is_some_and(|it| it.is_deleted || it.name != name) {
+        id = TenantId(id.0 % TenantId::MAX.0 + 1);
+    }
+    if policy.find_tenant(name).is_some_and(|existing| existing != id) {
+        return Err(IntentError::AlreadyExists(format!(
+            "tenant {name} already exists: see `qvol tenant set`"
+        )));
+    }
+    policy.tenants.entry(id).or_default().name = name.into();
+    Ok(id)
+}
+
+pub(super) fn get_tenant(
+    policy: &mut ClusterPolicy,
+    id: TenantId,
+) -> Result<&mut TenantPolicy, IntentError> {
+    (policy.tenants.get_mut(&id).filter(|tenant| !tenant.is_deleted))
+        .ok_or_else(|| IntentError::NotFound(format!("the tenant {id} was deleted")))
 }
 
 pub(super) fn finalize_upgrade(

@@ -307,6 +307,7 @@ fn clone_whose_image_no_host_has_is_refused_also_as_a_recorded_intent() {
         volume_name: "base".into(),
         snapshot_name: "golden".into(),
         size_bytes: SIZE_BYTES,
+        tenant: None,
     };
     let image = Some(qvol_core::Image { origin, content: Default::default() }.into());
     let spec = VolumeSpec { image, ..build_spec("disk", &[]) };

@@ -14,6 +14,9 @@ impl Gateway {
         if !message.has_valid_counters() {
             return tracing::debug!(%from, "dropping a message with a counter above MAX_COUNTER");
         }
+        if from.get_tenant().is_some_and(|tenant| !self.is_allowed_from_tenant(tenant, &message)) {
+            return tracing::debug!(%from, "dropping a message that a tenant may not send");
+        }
         if self.context.incidents.is_blocked(&message) {
             return;
         }
@@ -204,7 +207,9 @@ impl Gateway {
             }
             return;
         }
+        let tenant = address.session.frontend.get_tenant();
         match self.controllers.get_mut(&address.volume) {
+            Some(controller) if tenant.is_some() && controller.get_config().tenant != tenant => {}
             Some(controller)
                 if controller.get_epoch() == address.epoch && controller.is_serving() =>
             {

@@ -218,7 +218,8 @@ impl Gateway {
         host_digest: u64,
         volume_digest: Option<u64>,
     ) {
-        let directory = &self.context.directory;
+        let restricted = from.get_tenant().map(|tenant| self.build_tenant_directory(tenant));
+        let directory = restricted.as_ref().unwrap_or(&self.context.directory);
         let catalog = directory.get_catalog();
         let has_other_volumes = !catalog.volumes.is_empty()
             && volume_digest.is_some_and(|digest| digest != directory.compute_volume_digest());
@@ -237,7 +238,8 @@ impl Gateway {
 
     /// A host that has no volumes stays silent, because its page would end the download early.
     pub(super) fn answer_page_request(&mut self, from: NodeId, first_name: String) {
-        let catalog = self.context.directory.get_catalog();
+        let restricted = from.get_tenant().map(|tenant| self.build_tenant_directory(tenant));
+        let catalog = restricted.as_ref().unwrap_or(&self.context.directory).get_catalog();
         if !catalog.volumes.is_empty() && first_name.len() <= crate::MAX_NAME_LENGTH {
             let page = CatalogPage::new(catalog, first_name);
             self.context.send(from, Message::Catalog(Box::new(page)));

@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use super::Gateway;
 use crate::{
     CallError, CloseKind, ConnectionId, Event, NameAnswer, NameCheck, NodeId, NumberedConnection,
-    OpenError, Reply, SearchResult, SnapshotSelector, StoredName, VolumeId, VolumeLocation,
-    VolumeSelector,
+    OpenError, Reply, SearchResult, SnapshotSelector, StoredName, TenantId, VolumeId,
+    VolumeLocation, VolumeSelector,
     gateway::resolution::{QueryBudget, Resolution, ResolutionResult},
 };
 
@@ -36,6 +36,8 @@ struct Handshake {
     selector: VolumeSelector,
     identity: NumberedConnection,
     snapshot: Option<SnapshotSelector>,
+    /// Of the client's certificate.
+    tenant: Option<TenantId>,
     /// The volume under which the frontend has the connection.
     volume: Option<VolumeId>,
     /// `None` while the connection waits for a lookup.
@@ -58,8 +60,17 @@ impl Lookups {
         identity: NumberedConnection,
         snapshot: Option<SnapshotSelector>,
     ) {
-        self.handshakes
-            .insert(id, Handshake { selector, identity, snapshot, volume: None, recheck_at: None });
+        self.handshakes.insert(
+            id,
+            Handshake {
+                selector,
+                identity,
+                snapshot,
+                tenant: None,
+                volume: None,
+                recheck_at: None,
+            },
+        );
     }
 
     pub fn remove_connection(&mut self, id: ConnectionId) {
@@ -104,6 +115,30 @@ impl Lookups {
 }
 
 impl Gateway {
+    /// Hides all volumes but those of `tenant` from `connection`. Call this right after opening it:
+    /// its lookup ends no earlier than the next [`Gateway::poll`].
+    pub fn restrict_connection(&mut self, connection: ConnectionId, tenant: TenantId) {
+        self.lookups.handshakes.entry(connection).and_modify(|it| it.tenant = Some(tenant));
+    }
+
+    /// Turns a result about a volume that the client may not see into that for an absent one.
+    fn restrict_result(&self, handshake: &Handshake, result: ResolutionResult) -> ResolutionResult {
+        let Handshake { selector, tenant: tenant @ Some(_), .. } = handshake else { return result };
+        let is_hidden = match &result {
+            Ok(config) => config.tenant != *tenant,
+            Err(OpenError::DeletedVolume) => {
+                let route = selector.id.and_then(|volume| self.context.routes.get(volume));
+                route.and_then(|it| it.config.as_ref()?.tenant) != *tenant
+            }
+            Err(_) => false,
+        };
+        match selector.id {
+            _ if !is_hidden => result,
+            Some(_) => Err(OpenError::UnknownVolumeId),
+            None => Err(OpenError::UnknownVolume),
+        }
+    }
+
     /// Resolves the selector of a connection that the frontend does not have, or no longer has.
     pub(super) fn start_connection_lookup(&mut self, connection: ConnectionId) {
         let Some(handshake) = self.lookups.handshakes.get_mut(&connection) else { return };
@@ -188,6 +223,7 @@ impl Gateway {
 
     fn finish_connection_lookup(&mut self, connection: ConnectionId, result: ResolutionResult) {
         let Some(mut handshake) = self.lookups.handshakes.remove(&connection) else { return };
+        let result = self.restrict_result(&handshake, result);
         let context = &mut self.context;
         let volume = result.as_ref().ok().map(|config| config.volume);
         if handshake.volume.is_some() && handshake.volume != volume {

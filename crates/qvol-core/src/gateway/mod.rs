@@ -26,6 +26,7 @@ mod restart;
 mod shard_calls;
 mod shard_updates;
 mod standalone_controllers;
+mod tenants;
 mod timers;
 
 use std::{
@@ -268,8 +269,18 @@ impl Gateway {
         self.context.is_overloaded
     }
 
+    /// Every message for a tenant's frontend is filtered here, whichever role has sent it.
     pub fn pop_event(&mut self) -> Option<Event> {
-        self.context.events.pop_front()
+        loop {
+            let event = self.context.events.pop_front()?;
+            let Event::Send { to, .. } = event else { return Some(event) };
+            let Some(tenant) = to.node.get_tenant() else { return Some(event) };
+            if let Event::Send { message, .. } = event
+                && let Some(message) = message.restrict_to_tenant(tenant)
+            {
+                return Some(Event::Send { to, message });
+            }
+        }
     }
 
     /// Returns the weight by which a link schedules `message`. A relay does not know it.
@@ -397,10 +408,12 @@ impl Gateway {
     }
 
     /// Returns the names known here, for NBD_OPT_LIST.
-    pub fn list_volume_names(&self) -> Vec<String> {
+    pub fn list_volume_names(&self, tenant: Option<crate::TenantId>) -> Vec<String> {
+        let is_visible = |owner| tenant.is_none() || owner == tenant;
         let configs = self.shards.get_configs().chain(self.context.routes.get_configs());
-        let names = configs.filter(|config| !config.is_deleted).map(|config| &config.name);
-        let names: BTreeSet<&String> = names.chain(self.get_catalog().volumes.keys()).collect();
+        let names = configs.filter(|it| !it.is_deleted && is_visible(it.tenant)).map(|it| &it.name);
+        let listed = self.get_catalog().volumes.iter().filter(|(_, it)| is_visible(it.tenant));
+        let names: BTreeSet<&String> = names.chain(listed.map(|(name, _)| name)).collect();
         names.into_iter().cloned().collect()
     }
 

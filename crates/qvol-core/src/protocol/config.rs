@@ -165,6 +165,9 @@ pub struct VolumeConfig {
     /// What a clone reads in the blocks of version 0. It never changes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub image: Option<Arc<Image>>,
+    /// The only tenant whose certificates see the volume. It never changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<crate::TenantId>,
     /// The members whose host an operator chose. The rebalancer moves them only off a disk that fills.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pinned_replicas: Vec<ReplicaId>,

@@ -3,7 +3,6 @@
 use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_64;
 
 use crate::{
     BlockRun, Endpoint, ImageId, LogIndex, NodeId, Slot, SnapshotId, VolumeCall, VolumeId,
@@ -23,6 +22,9 @@ pub struct ImageOrigin {
     pub volume_name: String,
     pub snapshot_name: String,
     pub size_bytes: u64,
+    /// See [`crate::VolumeConfig::tenant`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<crate::TenantId>,
 }
 
 impl ImageOrigin {
@@ -39,7 +41,10 @@ impl ImageOrigin {
 impl ImageId {
     /// A recovered volume keeps its snapshots' ids, but perhaps not their content.
     pub fn from_snapshot(volume: VolumeId, snapshot: SnapshotId) -> Self {
-        Self(XxHash3_64::oneshot([volume.0, snapshot.0].map(u64::to_le_bytes).as_flattened()))
+        // A tenant chooses its snapshots' ids, and must not be able to take another image's.
+        let input = [volume.0, snapshot.0].map(u64::to_le_bytes);
+        let hash = ring::digest::digest(&ring::digest::SHA256, input.as_flattened());
+        Self(u64::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes")))
     }
 }
 

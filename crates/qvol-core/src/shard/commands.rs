@@ -134,6 +134,7 @@ fn recover_replica(
     let mut config = VolumeConfig::new(new_volume, name, size_bytes, voters);
     config.recovered_from = Some(old.volume);
     config.limits = old.limits;
+    config.tenant = old.tenant;
     config.may_have_imports = old.may_have_imports;
     if let Some(replica) = replicas.get(&id)
         && let Some(own) = &replica.record.config

@@ -239,7 +239,7 @@ impl Connection {
         now: Duration,
     ) -> Result<bool, ProtocolError> {
         let is_closing = self.is_closing();
-        let Self { input, output, target, .. } = self;
+        let Self { input, output, target, stream, .. } = self;
         match &mut self.phase {
             _ if is_closing => {
                 *input = Input::default();
@@ -247,7 +247,7 @@ impl Connection {
             }
             // One option at a time bounds the output for a client that does not read.
             Phase::Negotiating(it) if it.step == Step::Options && output.is_empty() => {
-                let needs_input = it.decode_option(input, output, target, node, policy)?;
+                let needs_input = it.decode_option(input, output, target, stream, node, policy)?;
                 self.has_undecoded_input = !needs_input;
                 Ok(needs_input)
             }

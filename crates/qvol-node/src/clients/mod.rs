@@ -461,6 +461,9 @@ impl Clients {
             Some(snapshot) => node.open_snapshot(id, volume, snapshot, client.peer),
             None => node.open_connection(id, volume, client, target.tag.clone()),
         }
+        if let Some(tenant) = stream.find_tenant() {
+            node.restrict_connection(id, tenant);
+        }
     }
 
     fn find_connection(&self, id: ConnectionId) -> Option<usize> {

@@ -115,6 +115,7 @@ impl Negotiation {
         input: &mut Input,
         output: &mut Output,
         target: &mut Target,
+        stream: &Stream,
         node: &Gateway,
         policy: &ExportPolicy,
     ) -> Result<bool, ProtocolError> {
@@ -124,7 +125,7 @@ impl Negotiation {
             HandshakeEvent::StartTls => self.step = Step::StartingTls,
             HandshakeEvent::Abort => self.step = Step::Aborted,
             HandshakeEvent::List => {
-                let names = node.list_volume_names();
+                let names = node.list_volume_names(stream.find_tenant());
                 let names = names.iter().map(String::as_str).filter(|name| policy.allows(name));
                 self.handshake.answer_list(names, output);
             }

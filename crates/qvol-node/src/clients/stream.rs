@@ -10,6 +10,7 @@ use std::{
 use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
 use qvol_core::CloseKind;
 use qvol_nbd::Output;
+use qvol_transport::credentials::Identity;
 use rustix::{
     buffer::spare_capacity,
     event::{PollFd, PollFlags, Timespec},
@@ -133,6 +134,12 @@ impl Stream {
     pub fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
         self.tls = Some(Box::new(ServerConnection::new(config).map_err(io::Error::other)?));
         Ok(())
+    }
+
+    /// Returns the tenant of the client's certificate. An unreadable one gets an id that owns nothing.
+    pub fn find_tenant(&self) -> Option<qvol_core::TenantId> {
+        let identity = Identity::from_certificate(self.get_peer_chain()?.first()?);
+        identity.map_or(Some(qvol_core::TenantId(0)), |identity| identity.tenant)
     }
 
     pub fn get_peer_chain(&self) -> Option<&[CertificateDer<'static>]> {

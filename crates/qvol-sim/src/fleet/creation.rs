@@ -26,6 +26,7 @@ impl Fleet {
             size_bytes: VOLUME_BYTES,
             nodes: Vec::new(),
             image: None,
+            tenant: None,
         };
         let specs = (0..self.hosts.len() * VOLUMES_PER_HOST).map(build_spec).collect();
         self.schedule_input(

@@ -24,6 +24,7 @@ impl World {
             volume_name: config.name.clone(),
             snapshot_name: snapshot.name.clone(),
             size_bytes: snapshot.size_bytes,
+            tenant: config.tenant,
         };
         let volume_nodes = VolumeLocation::from(&**config).nodes;
         PublishRequest {

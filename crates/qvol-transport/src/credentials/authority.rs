@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use qvol_core::ClusterId;
+use qvol_core::{ClusterId, TenantId};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PublicKeyData,
@@ -35,6 +35,7 @@ pub struct Authority {
     expiry: OffsetDateTime,
     certificate_lifetime: Duration,
     generation: u32,
+    tenant: Option<TenantId>,
     issued_directory: PathBuf,
 }
 
@@ -77,6 +78,7 @@ impl Authority {
             expiry,
             certificate_lifetime: CERTIFICATE_LIFETIME,
             generation: 0,
+            tenant: None,
             issued_directory: directory.join(ISSUED_DIRECTORY),
         })
     }
@@ -110,6 +112,11 @@ impl Authority {
     /// Applies to the certificates that this value issues from now on.
     pub fn set_generation(&mut self, generation: u32) {
         self.generation = generation;
+    }
+
+    /// Applies to the certificates that this value issues from now on.
+    pub fn set_tenant(&mut self, tenant: Option<TenantId>) {
+        self.tenant = tenant;
     }
 
     /// Makes `other` list what this value issues, as for a successor whose directory is temporary.
@@ -157,6 +164,11 @@ impl Authority {
         if self.generation > 0 {
             let kind = DnType::CustomDnType(identity::GENERATION_OID.into());
             parameters.distinguished_name.push(kind, self.generation.to_string());
+        }
+        if let Some(tenant) = self.tenant {
+            let kind = DnType::CustomDnType(identity::TENANT_OID.into());
+            let text = tenant.to_string().try_into()?;
+            parameters.distinguished_name.push(kind, rcgen::DnValue::PrintableString(text));
         }
         parameters.is_ca = IsCa::ExplicitNoCa;
         parameters.use_authority_key_identifier_extension = true;

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use qvol_core::{ClusterId, NodeId};
+use qvol_core::{ClusterId, NodeId, TenantId};
 use ring::digest;
 use rustls::pki_types::CertificateDer;
 use x509_parser::x509::{AttributeTypeAndValue, X509Name};
@@ -14,6 +14,8 @@ use super::Permission;
 
 /// The subject's `generationQualifier`, which only a host that has joined again has.
 pub(super) const GENERATION_OID: [u64; 4] = [2, 5, 4, 44];
+/// The subject's `dnQualifier`, which only a tenant's certificate has.
+pub(super) const TENANT_OID: [u64; 4] = [2, 5, 4, 46];
 
 /// [`Role::has_permission`] says what each may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +60,8 @@ pub struct Identity {
     pub name: String,
     /// See [`qvol_core::HostInfo::generation`]. 0 for any other role.
     pub generation: u32,
+    /// Confines the role to this tenant's volumes. A host has none.
+    pub tenant: Option<TenantId>,
 }
 
 impl Identity {
@@ -82,13 +86,16 @@ impl Identity {
         let input = format!("{}\0{}\0{instance}", self.role, self.name);
         let hash = digest::digest(&digest::SHA256, input.as_bytes());
         let prefix = hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes");
-        Ok(NodeId(u64::from_le_bytes(*prefix) | NodeId::FRONTEND_BIT))
+        Ok(NodeId::for_frontend(self.tenant, u64::from_le_bytes(*prefix)))
     }
 }
 
 impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} {:?} of cluster {}", self.role, self.name, self.cluster)?;
+        if let Some(tenant) = self.tenant {
+            write!(formatter, ", tenant {tenant}")?;
+        }
         if self.generation > 0 {
             write!(formatter, ", generation {}", self.generation)?;
         }
@@ -115,14 +122,25 @@ pub(super) fn parse_certificate(der: &[u8]) -> Result<Leaf, String> {
         .ok_or("the subject's OU is not a qvol role")?;
     let name = get_first_text(subject.iter_common_name()).ok_or("the subject has no CN")?;
     let seconds = certificate.validity().not_after.timestamp().try_into().unwrap_or(0);
-    let is_generation = |it: &&AttributeTypeAndValue<'_>| {
-        it.attr_type().iter().is_some_and(|arcs| arcs.eq(GENERATION_OID))
+    let find_attribute = |oid: [u64; 4]| {
+        let mut attributes = subject.iter_attributes();
+        let found = attributes.find(|it| it.attr_type().iter().is_some_and(|arcs| arcs.eq(oid)));
+        found.map(|attribute| attribute.as_str().unwrap_or_default())
     };
-    let generation = get_first_text(subject.iter_attributes().filter(is_generation))
+    let parse_tenant = |text: &str| {
+        (text
+            .parse()
+            .ok()
+            .map(TenantId)
+            .filter(|tenant| *tenant <= TenantId::MAX && role != Role::Host))
+        .ok_or("the subject's dnQualifier is not a tenant's id, or the subject is a host")
+    };
+    let tenant = find_attribute(TENANT_OID).map(parse_tenant).transpose()?;
+    let generation = find_attribute(GENERATION_OID)
         .map_or(Ok(0), str::parse)
         .map_err(|_| "the subject's generation is not a number")?;
     let identity =
-        Identity { cluster: parse_cluster(der)?, role, name: name.to_owned(), generation };
+        Identity { cluster: parse_cluster(der)?, role, name: name.to_owned(), generation, tenant };
     let serial = certificate.serial.to_str_radix(16);
     let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
     Ok(Leaf { identity, serial, authority: get_common_name(certificate.issuer()), expiry })

@@ -86,6 +86,10 @@ impl PeerCertificate {
         self.identity.role
     }
 
+    pub fn get_identity(&self) -> &Identity {
+        &self.identity
+    }
+
     pub fn get_serial(&self) -> &str {
         &self.serial
     }

@@ -1,4 +1,4 @@
-//! Refuses the certificates that the cluster's policy has revoked, by serial or with their host.
+//! Refuses the certificates that the cluster's policy has revoked, by serial, or with their host or tenant.
 
 use qvol_core::{ClusterPolicy, NodeId};
 
@@ -28,6 +28,9 @@ pub fn find_revocation(
 ) -> Option<String> {
     if policy.revoked_serials.contains(serial) {
         return Some(format!("the certificate {serial} of {identity} is revoked"));
+    }
+    if identity.tenant.and_then(|id| policy.tenants.get(&id)).is_some_and(|it| it.is_deleted) {
+        return Some(format!("the tenant of {identity} was deleted"));
     }
     let is_removed = identity.role == Role::Host
         && policy.is_banned(NodeId::from_name(&identity.name), identity.generation);

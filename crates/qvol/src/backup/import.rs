@@ -34,6 +34,9 @@ pub struct ImportArgs {
     /// Put a replica on each of these hosts, and place the others by rack and free space
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     nodes: Vec<String>,
+    /// The tenant that owns the volume [default: the certificate's, or none]
+    #[arg(long, value_name = "NAME")]
+    tenant: Option<String>,
     #[command(flatten)]
     endpoint: EndpointArgs,
 }
@@ -90,6 +93,7 @@ impl ImportArgs {
             let is_remainder = |version: &VolumeVersion| {
                 let is_blank = existing.size_bytes == SECTOR_BYTES && version.commit_index == 0;
                 version.id.to_string() == existing.id
+                    && (self.tenant.is_none() || existing.tenant == self.tenant)
                     && (is_blank || has_unfinished_import(&version.snapshots))
             };
             client.delete_volume_if(&selector, is_remainder)?;
@@ -112,6 +116,7 @@ impl ImportArgs {
             size_bytes: SECTOR_BYTES,
             allow_oversize: false,
             nodes,
+            tenant: self.tenant.clone(),
         })?;
         outcomes.into_iter().find_map(|outcome| outcome.error).map_or(Ok(()), Err)
     }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::{Subcommand, ValueEnum};
+use qvol_admin::ApiError;
 use qvol_transport::credentials::{Role, find_revocation, parse_serial};
 
 use super::{
@@ -25,6 +26,9 @@ pub enum CertCommand {
         /// Where to write the key, the certificate and the CA certificate
         #[arg(long, value_name = "DIR")]
         output_directory: PathBuf,
+        /// Confine the certificate to this tenant's volumes. Repeat it at each renewal
+        #[arg(long, value_name = "NAME")]
+        tenant: Option<String>,
     },
     /// List the certificates that this machine's CA has issued since release 0.3.0
     List(Output),
@@ -55,7 +59,7 @@ pub enum ClientRole {
 impl CertCommand {
     pub fn run(self, config: &Config) -> anyhow::Result<()> {
         match self {
-            Self::Issue { role, name, output_directory } => {
+            Self::Issue { role, name, output_directory, tenant } => {
                 let role = match role {
                     ClientRole::Admin => Role::Admin,
                     ClientRole::Monitor => Role::Monitor,
@@ -64,6 +68,12 @@ impl CertCommand {
                 };
                 let mut authority = open_client_authority(config)?;
                 authority.share_issued_list(&open_authority(config)?);
+                if let Some(tenant) = tenant {
+                    let id = connect_client(config)?.get_policy()?.find_tenant(&tenant);
+                    authority.set_tenant(Some(id.ok_or_else(|| {
+                        ApiError::invalid(format!("no tenant {tenant:?}; see `qvol tenant list`"))
+                    })?));
+                }
                 authority.issue(role, &name, &[], &output_directory)?;
                 print_text(format!(
                     "Wrote the {role} certificate to {}.",
@@ -94,6 +104,7 @@ struct IssuedCertificate {
     name: String,
     serial: String,
     is_revoked: bool,
+    tenant: Option<String>,
 }
 
 fn list_certificates(config: &Config, output: Output) -> anyhow::Result<()> {
@@ -103,15 +114,17 @@ fn list_certificates(config: &Config, output: Output) -> anyhow::Result<()> {
         Vec::from_iter(issued.into_iter().map(|(identity, serial)| IssuedCertificate {
             is_revoked: find_revocation(&policy, &identity, &serial).is_some(),
             role: identity.role.as_str(),
+            tenant: identity.tenant.map(|id| policy.format_tenant(id)),
             name: identity.name,
             serial,
         }));
     certificates.sort();
     output.print_report(&certificates, |certificates| {
         let rows = certificates.iter().map(|it| {
-            [it.role, &it.name, &it.serial, if it.is_revoked { "revoked" } else { "valid" }]
+            let state = if it.is_revoked { "revoked" } else { "valid" };
+            [it.role, &it.name, &it.serial, state, it.tenant.as_deref().unwrap_or("-")]
                 .map(String::from)
         });
-        format_table(["ROLE", "NAME", "SERIAL", "STATE"], rows)
+        format_table(["ROLE", "NAME", "SERIAL", "STATE", "TENANT"], rows)
     })
 }

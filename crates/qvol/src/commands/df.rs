@@ -2,7 +2,7 @@
 
 use qvol_admin::{CapacityReport, SpaceReport};
 
-use super::admin::*;
+use super::{admin::*, tenant::format_tenants};
 use crate::{config::Config, credentials::connect_client};
 
 #[derive(clap::Args)]
@@ -33,11 +33,19 @@ fn format_row(scope: String, space: &SpaceReport) -> [String; 6] {
 }
 
 fn format_report(report: &CapacityReport) -> String {
+    // A tenant's certificate gets no host.
+    if report.hosts.is_empty() && report.unreachable_hosts.is_empty() {
+        return format_tenants(&report.tenants);
+    }
     let racks = report.racks.iter().map(|(name, it)| format_row(format!("rack {name}"), it));
     let hosts = report.hosts.iter().map(|(name, it)| format_row(format!("host {name}"), it));
     let rows =
         [format_row("cluster".into(), &report.cluster)].into_iter().chain(racks).chain(hosts);
-    let table = format_table(["SCOPE", "CAPACITY", "USED", "FREE", "PROVISIONED", "IMAGES"], rows);
+    let mut table =
+        format_table(["SCOPE", "CAPACITY", "USED", "FREE", "PROVISIONED", "IMAGES"], rows);
+    if !report.tenants.is_empty() {
+        table = format!("{}\n\n{}", table.trim_end(), format_tenants(&report.tenants));
+    }
     match report.unreachable_hosts.as_slice() {
         [] => table,
         names => {

@@ -36,6 +36,17 @@ enum ImageCommand {
         #[arg(long, value_name = "N|all", default_value = "3", value_parser = parse_host_count)]
         hosts: HostCount,
     },
+    /// Publish a snapshot's image, and let every tenant list and clone it
+    Share {
+        #[arg(value_name = "VOLUME/SNAPSHOT", value_parser = parse_path)]
+        snapshot: SnapshotPath,
+    },
+    /// Stop sharing an image. Its clones keep their data
+    Unshare {
+        /// With SNAPSHOT:ID, VOLUME may be down or deleted
+        #[arg(value_name = "VOLUME/SNAPSHOT", value_parser = parse_path)]
+        snapshot: SnapshotPath,
+    },
     /// List images, with their copies and the replicas of their clones
     List,
     /// Free an image that no clone needs now, which otherwise happens within a day
@@ -73,6 +84,18 @@ impl ImageArgs {
                     let path = format_path(subject);
                     format!("{path} (image {}) is on {}", subject.id, join_names(hosts))
                 })
+            }
+            ImageCommand::Share { snapshot } => {
+                let report = publish_image(&client, &snapshot, qvol_core::REPLICA_COUNT, output)?;
+                let (volume, snapshot) = report.subject.to_selectors();
+                let subject = client.set_image_shared(&volume, &snapshot, true)?;
+                output.print_report(&subject, |it| {
+                    format!("every tenant can clone {}", format_path(it))
+                })
+            }
+            ImageCommand::Unshare { snapshot: (volume, snapshot) } => {
+                let subject = client.set_image_shared(&volume, &snapshot, false)?;
+                output.print_report(&subject, |it| format!("{} is not shared", format_path(it)))
             }
             ImageCommand::List => {
                 output.print_report(&client.list_images()?, |images| format_images(images))
@@ -198,25 +221,27 @@ pub fn format_path(subject: &ImageSubject) -> String {
 }
 
 fn format_images(images: &[ImageReport]) -> String {
-    let rows = images.iter().map(|ImageReport { subject, data_bytes, copies, .. }| {
-        let whole_count = copies.iter().filter(|copy| copy.is_whole).count();
-        let corrupt_count = copies.iter().filter(|copy| copy.corrupt_block_count > 0).count();
-        let mut copy_counts = whole_count.to_string();
-        for (count, label) in
-            [(copies.len() - whole_count, "partial"), (corrupt_count, "in repair")]
-        {
-            if count > 0 {
-                copy_counts += &format!(", {count} {label}");
+    let rows =
+        images.iter().map(|ImageReport { subject, data_bytes, copies, is_shared, .. }| {
+            let whole_count = copies.iter().filter(|copy| copy.is_whole).count();
+            let corrupt_count = copies.iter().filter(|copy| copy.corrupt_block_count > 0).count();
+            let mut copy_counts = whole_count.to_string();
+            for (count, label) in
+                [(copies.len() - whole_count, "partial"), (corrupt_count, "in repair")]
+            {
+                if count > 0 {
+                    copy_counts += &format!(", {count} {label}");
+                }
             }
-        }
-        [
-            format!("{}:{}", format_path(subject), subject.snapshot_id),
-            subject.id.to_string(),
-            format_size(subject.size_bytes),
-            format_optional(*data_bytes, format_size),
-            copy_counts,
-            copies.iter().map(|copy| copy.replica_count).sum::<usize>().to_string(),
-        ]
-    });
-    format_table(["SNAPSHOT", "IMAGE", "SIZE", "DATA", "COPIES", "REPLICAS"], rows)
+            [
+                format!("{}:{}", format_path(subject), subject.snapshot_id),
+                subject.id.to_string(),
+                format_size(subject.size_bytes),
+                format_optional(*data_bytes, format_size),
+                copy_counts,
+                copies.iter().map(|copy| copy.replica_count).sum::<usize>().to_string(),
+                if *is_shared { "yes" } else { "no" }.to_owned(),
+            ]
+        });
+    format_table(["SNAPSHOT", "IMAGE", "SIZE", "DATA", "COPIES", "REPLICAS", "SHARED"], rows)
 }

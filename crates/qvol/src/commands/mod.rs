@@ -21,6 +21,7 @@ pub mod reload;
 mod rotation;
 pub mod snapshot;
 pub mod status;
+pub mod tenant;
 pub mod top;
 pub mod upgrade;
 pub mod volume;

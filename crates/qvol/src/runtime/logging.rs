@@ -27,6 +27,9 @@ struct RateLimiter(Arc<Mutex<HashMap<callsite::Identifier, (&'static Metadata<'s
 impl<S: Subscriber> Layer<S> for RateLimiter {
     fn event_enabled(&self, event: &Event<'_>, _: Context<'_, S>) -> bool {
         let metadata = event.metadata();
+        if metadata.target() == qvol_admin::AUDIT_LOG_TARGET {
+            return true;
+        }
         let mut counts = self.0.lock().unwrap();
         let (_, count) = counts.entry(metadata.callsite()).or_insert((metadata, 0));
         *count += 1;

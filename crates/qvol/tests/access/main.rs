@@ -9,6 +9,7 @@ mod format;
 mod peer_port;
 mod roles;
 mod rotation;
+mod tenants;
 
 use std::path::PathBuf;
 

@@ -9,7 +9,7 @@ use qvol_transport::credentials::Role;
 use crate::{clients::build_tls_qemu_io, common::*, *};
 
 /// The command prints the body, and then the HTTP status.
-fn build_request(node: &NodeInfo, directory: &Path, method: &str, path: &str) -> Command {
+pub fn build_request(node: &NodeInfo, directory: &Path, method: &str, path: &str) -> Command {
     let mut curl = Command::new("curl");
     curl.current_dir(directory).args(["--silent", "--noproxy", "*", "-w", "%{http_code}"]);
     curl.args(["--cacert", "ca-cert.pem", "--cert", "cert.pem", "--key", "key.pem", "-X", method]);
@@ -18,7 +18,7 @@ fn build_request(node: &NodeInfo, directory: &Path, method: &str, path: &str) ->
 }
 
 /// Returns the HTTP status, or 0 if the connection is refused, and the body.
-fn send_request(node: &NodeInfo, directory: &Path, method: &str, path: &str) -> (u16, String) {
+pub fn send_request(node: &NodeInfo, directory: &Path, method: &str, path: &str) -> (u16, String) {
     let output = build_request(node, directory, method, path).output().unwrap();
     let mut body = String::from_utf8(output.stdout).unwrap();
     (body.split_off(body.len() - 3).parse().unwrap(), body)

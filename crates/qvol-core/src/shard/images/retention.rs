@@ -161,7 +161,14 @@ mod tests {
         };
         let (mut storage, mut images) = (MemoryStorage::default(), Images::default());
         let (volume, snapshot, volume_name, snapshot_name) = Default::default();
-        let origin = ImageOrigin { volume, snapshot, volume_name, snapshot_name, size_bytes: 512 };
+        let origin = ImageOrigin {
+            volume,
+            snapshot,
+            volume_name,
+            snapshot_name,
+            size_bytes: 512,
+            tenant: None,
+        };
         images.create_image(&mut create_context(0), &mut storage, origin.clone(), None).unwrap();
         if is_whole {
             images.mark_whole(&mut storage, origin.get_id(), Default::default());

@@ -25,6 +25,9 @@ pub struct CloneArgs {
     /// Put a replica on each of these hosts, and place the others among the image's holders
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     nodes: Vec<String>,
+    /// The tenant that owns the volume [default: the certificate's, or the snapshot's]
+    #[arg(long, value_name = "NAME")]
+    tenant: Option<String>,
     /// Put a replica on the guest's host, unless that is down, draining or full
     #[arg(long, value_name = "HOST")]
     near: Option<String>,
@@ -41,6 +44,7 @@ impl CloneArgs {
             allow_oversize: self.allow_oversize,
             nodes: self.nodes,
             near: self.near,
+            tenant: self.tenant,
         };
         let (mut snapshot, mut size_bytes) = (self.snapshot, 0);
         let outcomes = self.naming.create_in_batches(&names, |batch| {

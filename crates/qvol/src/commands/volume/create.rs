@@ -21,6 +21,9 @@ pub struct CreateArgs {
     /// Put a replica on each of these hosts, and place the others by rack and free space
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     nodes: Vec<String>,
+    /// The tenant that owns the volume [default: the certificate's, or none]
+    #[arg(long, value_name = "NAME")]
+    tenant: Option<String>,
     /// Succeed if the volume exists, and has at least this size
     #[arg(long, conflicts_with = "generate_name")]
     if_not_exists: bool,
@@ -52,6 +55,7 @@ impl CreateArgs {
                 size_bytes: self.size,
                 allow_oversize: self.allow_oversize,
                 nodes: self.nodes.clone(),
+                tenant: self.tenant.clone(),
             })?)
         })?;
         let is_refused =
@@ -68,6 +72,9 @@ impl CreateArgs {
 
     fn check_existing(&self, volume: &VolumeReport) -> Result<(), ApiError> {
         let cause = match volume.size_bytes {
+            _ if self.tenant.is_some() && volume.tenant != self.tenant => {
+                "is not that tenant's".to_owned()
+            }
             0 => "none of its hosts answers".to_owned(),
             _ if has_unfinished_import(&volume.snapshots) => "its import is unfinished".to_owned(),
             size_bytes if size_bytes < self.size => format!("has only {}", format_size(size_bytes)),

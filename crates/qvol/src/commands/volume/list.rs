@@ -13,6 +13,9 @@ pub struct ListArgs {
     /// Only the volumes that have a replica on this host
     #[arg(long)]
     host: Option<String>,
+    /// Only the volumes of this tenant
+    #[arg(long, value_name = "NAME")]
+    tenant: Option<String>,
     /// Only the volumes in one of these states
     #[arg(long, value_delimiter = ',', value_parser = ["healthy", "rebuilding", "degraded", "unavailable", "unknown"])]
     state: Vec<String>,
@@ -31,6 +34,7 @@ impl ListArgs {
                 .host
                 .as_ref()
                 .is_none_or(|host| volume.replicas.iter().any(|it| it.node == *host))
+            && (self.tenant.is_none() || volume.tenant == self.tenant)
             && (self.state.is_empty() || self.state.contains(&format_variant(volume.state)))
     }
 }

@@ -35,11 +35,12 @@ pub fn format_list(volumes: &[VolumeReport]) -> String {
             format_optional(volume.controller.as_ref(), String::clone),
             format_optional(volume.writer.as_ref(), String::clone),
             format_optional(volume.image.as_ref(), format_path),
+            format_optional(volume.tenant.as_ref(), String::clone),
             replicas.join(", "),
         ]
     });
     format_table(
-        ["NAME", "SIZE", "USED", "STATE", "CONTROLLER", "WRITER", "IMAGE", "REPLICAS"],
+        ["NAME", "SIZE", "USED", "STATE", "CONTROLLER", "WRITER", "IMAGE", "TENANT", "REPLICAS"],
         rows,
     )
 }
@@ -88,6 +89,7 @@ pub fn format_volume(volume: &VolumeReport) -> String {
     let fields = [
         ("Name", format!("{} (id {})", volume.name, volume.id)),
         ("Size", format_volume_size(volume)),
+        ("Tenant", format_optional(volume.tenant.as_ref(), String::clone)),
         (
             "Image",
             format_optional(volume.image.as_ref(), |it| {

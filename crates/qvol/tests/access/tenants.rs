@@ -1,0 +1,399 @@
+//! What a tenant's certificates can do on each interface.
+
+use std::{fs, path::Path, process::Command, sync::Arc, thread};
+
+use qvol_core::*;
+use serde_json::{Value, json};
+
+use crate::{clients::RawFrontend, common::*, roles::send_request, *};
+
+/// A machine that has only the certificates of one tenant.
+struct Tenant {
+    directory: PathBuf,
+}
+
+impl Tenant {
+    fn create(cluster: &TestCluster, name: &str, quota: &str) -> Self {
+        cluster.run(&["tenant", "create", name, "--quota", quota]);
+        let directory = tempfile::tempdir_in(cluster.get_directory()).unwrap().keep();
+        fs::copy(cluster.get_config_path(), directory.join("qvol.toml")).unwrap();
+        let tenant = Self { directory };
+        for role in ["admin", "frontend", "nbd-client"] {
+            let path = tenant.get_credentials(role).display().to_string();
+            cluster.run(&[
+                "cert",
+                "issue",
+                role,
+                "alice",
+                "--tenant",
+                name,
+                "--output-directory",
+                &path,
+            ]);
+        }
+        tenant
+    }
+
+    fn get_credentials(&self, role: &str) -> PathBuf {
+        self.directory.join("credentials").join(role)
+    }
+
+    fn build_command(&self, line: &str) -> Command {
+        let mut command = build_qvol_command();
+        command.arg("--config").arg(self.directory.join("qvol.toml")).args(line.split(' '));
+        command
+    }
+
+    #[track_caller]
+    fn run(&self, line: &str) -> String {
+        run_command(&mut self.build_command(line))
+    }
+
+    #[track_caller]
+    fn run_failing(&self, line: &str) -> String {
+        run_failing_command(&mut self.build_command(line))
+    }
+
+    fn get_tls_uri(&self, node: &NodeInfo, export: &str) -> String {
+        let directory = self.get_credentials("nbd-client");
+        format!("nbds://{}/{export}?tls-certificates={}", node.nbd_address, directory.display())
+    }
+
+    fn start_attach(&self, cluster: &TestCluster, name: &str) -> Attach {
+        cluster.start_attach(
+            name,
+            &["--credentials", self.get_credentials("frontend").to_str().unwrap()],
+        )
+    }
+}
+
+/// Returns the tenant `red`, which has the volume `own`. `secret` and its snapshot are `blue`'s, and `disk` is nobody's.
+fn start_tenants() -> (TestCluster, Tenant) {
+    let cluster = start_cluster();
+    let red = Tenant::create(&cluster, "red", "16MiB");
+    red.run("volume create own --size 4MiB");
+    cluster.run(&["tenant", "create", "blue"]);
+    cluster.run(&["volume", "create", "secret", "--size", "4MiB", "--tenant", "blue"]);
+    run_qemu_io(&cluster.get_uri("node1", "secret"), &["write -P 7 0 4k"]);
+    cluster.run(&["snapshot", "create", "secret", "first"]);
+    (cluster, red)
+}
+
+#[track_caller]
+fn assert_reveals_nothing(text: &str) {
+    for word in ["secret", "blue", "\"disk\","] {
+        assert!(!text.contains(word), "{word} is in {text}");
+    }
+}
+
+fn build_nbdinfo(uri: &str, option: &str) -> Command {
+    let mut command = Command::new("timeout");
+    command.args(["60", "nbdinfo", option, uri]);
+    command
+}
+
+fn get_volume_id(cluster: &TestCluster, name: &str) -> VolumeId {
+    cluster.show_volume(name)["id"].as_str().unwrap().parse().unwrap()
+}
+
+#[test]
+fn every_route_refuses_a_tenant_or_hides_other_volumes() {
+    let (cluster, red) = start_tenants();
+    cluster.run(&["image", "publish", "secret/first"]);
+    let (node, admin) = (cluster.get_node("node1"), red.get_credentials("admin"));
+    let document: Value =
+        serde_json::from_str(&send_request(&node, &admin, "GET", "/openapi.json").1).unwrap();
+    let id = get_volume_id(&cluster, "secret");
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for method in operations.as_object().unwrap().keys().map(|key| key.to_uppercase()) {
+            let send = |name: &str, query: &str| {
+                let path = path.replace("{name}", name).replace("{snapshot}", "first");
+                let path = path.replace("{image}", "1").replace("{slot}", "0") + query;
+                let (status, body) = send_request(&node, &admin, &method, &path);
+                (status, body.replace(name, "NAME"))
+            };
+            if path.starts_with("/v1/volumes/{name}") {
+                for (name, query) in
+                    [("secret", ""), ("secret", &format!("?id={id}")), ("disk", "")]
+                {
+                    let (status, body) = send(name, query);
+                    assert!((400..=404).contains(&status), "{method} {path}: {status} {body}");
+                    assert_eq!((status, body), send("absent", query), "{method} {path}");
+                }
+            } else {
+                let (status, body) = send("node1", "");
+                assert_reveals_nothing(&body);
+                assert!(
+                    status == 403 || method == "GET" || path == "/v1/volumes",
+                    "{method} {path}"
+                );
+            }
+        }
+    }
+    for node in cluster.list_nodes() {
+        let metrics = send_request(&node, &admin, "GET", "/metrics").1;
+        assert_contains(&metrics, "qvol_volumes{");
+        assert_reveals_nothing(&metrics);
+    }
+    assert_eq!(send_request(&node, &admin, "GET", "/").0, 200);
+
+    // The path names its own volume, and the body another's.
+    let version = send_request(
+        &node,
+        &cluster.get_directory().join("credentials/admin"),
+        "GET",
+        "/v1/volumes/secret/version",
+    )
+    .1;
+    let request =
+        json!({"id": "1", "expected": version.parse::<Value>().unwrap(), "action": "force_delete"});
+    assert_contains(
+        &post_json(&node, &admin, "/v1/volumes/own/commands", &request),
+        "which is not own",
+    );
+    run_qemu_io(&cluster.get_uri("node1", "secret"), &["read -P 7 0 4k"]);
+}
+
+fn post_json(node: &NodeInfo, directory: &Path, path: &str, body: &Value) -> String {
+    run_command(roles::build_request(node, directory, "POST", path).args([
+        "-H",
+        "Content-Type: application/json",
+        "-d",
+        &body.to_string(),
+    ]))
+}
+
+#[test]
+fn a_tenant_manages_its_volumes_with_and_without_the_store() {
+    let (cluster, red) = start_tenants();
+    let image = red.directory.join("image.raw");
+    fs::write(&image, vec![3; 1 << 20]).unwrap();
+    red.run(&format!("volume import imported {} --tcp", image.display()));
+    assert_contains(&red.run_failing("volume create secret --size 1MiB"), "already exists");
+    assert_contains(
+        &red.run_failing("volume create new --size 1MiB --tenant blue"),
+        "another tenant",
+    );
+    assert_contains(&red.run_failing("tenant set red --quota none"), "may not");
+    assert_contains(&red.run_failing("volume set own --weight 200"), "may not");
+    assert_contains(&cluster.get_node("node1").read_log(), "role=admin name=\"alice\" tenant=");
+
+    cluster.run_dev(&["store", "stall"]);
+    red.run("snapshot create imported first");
+    let clone = red.run("volume clone imported/first copy --generate-name");
+    let clone = clone.trim();
+    assert_eq!(cluster.show_volume(clone)["tenant"], "red");
+    red.run(&format!("volume resize {clone} --size 2MiB"));
+    assert_contains(
+        &red.run_failing("volume create big --generate-name --size 10MiB"),
+        "exceed its quota",
+    );
+    for line in ["volume list", "snapshot list", "image list", "status --json", "df", "top"] {
+        assert_reveals_nothing(&red.run(line));
+    }
+    let volumes: Value = red.run("volume list --json").parse().unwrap();
+    assert_eq!(volumes.as_array().unwrap().len(), 3, "{volumes}");
+    assert_contains(&red.run_failing("volume delete secret --force"), "no volume");
+    red.run(&format!("volume delete {clone}"));
+}
+
+#[test]
+fn nbd_serves_only_a_tenants_volumes_over_tls_and_through_attach() {
+    let (cluster, red) = start_tenants();
+    let node = cluster.get_node("node2");
+    let selector = format!("secret:{}", get_volume_id(&cluster, "secret"));
+    for name in ["with-store", "without-store"] {
+        let attach = red.start_attach(&cluster, name);
+        run_qemu_io(&attach.get_uri("own"), &["write -P 9 0 4k", "read -P 9 0 4k"]);
+        let builders: [&dyn Fn(&str) -> String; 2] =
+            [&|export| red.get_tls_uri(&node, export), &|export| attach.get_uri(export)];
+        for build_uri in builders {
+            assert_eq!(run_command(&mut build_nbdinfo(&build_uri("own"), "--size")), "4194304\n");
+            let list = run_command(&mut build_nbdinfo(&build_uri(""), "--list"));
+            assert_contains(&list, "export=\"own\"");
+            assert_eq!(list.matches("export=").count(), 1, "{list}");
+            for export in
+                ["secret", "secret/first", "disk", &selector, &format!("{selector}@guest")]
+            {
+                let error = run_failing_command(&mut build_nbdinfo(&build_uri(export), "--size"));
+                assert_contains(&error, "has no export named");
+            }
+        }
+        if name == "with-store" {
+            cluster.run_dev(&["store", "stall"]);
+        }
+    }
+    assert_eq!(cluster.show_volume("secret")["guest_id"], Value::Null);
+
+    // Its frontend follows a failover.
+    let attach = red.start_attach(&cluster, "failover");
+    run_qemu_io(&attach.get_uri("own"), &["write -P 10 0 4k"]);
+    cluster.control_nodes("kill", &[cluster.show_volume("own")["controller"].as_str().unwrap()]);
+    run_qemu_io(&attach.get_uri("own"), &["read -P 10 0 4k", "write 4k 4k"]);
+
+    // And it learns of a deletion.
+    let selector = format!("own:{}", get_volume_id(&cluster, "own"));
+    red.run("volume delete own --force");
+    assert_contains(
+        &run_failing_command(&mut build_nbdinfo(&attach.get_uri(&selector), "--size")),
+        "has no export named",
+    );
+}
+
+#[test]
+fn hosts_ignore_a_tenants_messages_about_other_volumes() {
+    let (cluster, red) = start_tenants();
+    let mut trusted =
+        RawFrontend::start(&cluster, &cluster.get_directory().join("credentials/frontend"));
+    let [secret, own] = ["secret", "own"].map(|name| {
+        trusted.send("node1", Message::Locate(get_volume_id(&cluster, name)));
+        trusted.wait_for_answer("node1");
+        let Some(Message::Location(location)) =
+            trusted.messages.iter().find(|it| matches!(it, Message::Location(_)))
+        else {
+            panic!("no location of {name} in {:?}", trusted.messages);
+        };
+        location.config.clone()
+    });
+    let forged =
+        Arc::new(VolumeConfig { name: "own".into(), tenant: own.tenant, ..(*secret).clone() });
+    let mut frontend = RawFrontend::start(&cluster, &red.get_credentials("frontend"));
+    let id = frontend.links.get_id();
+    let clients =
+        vec![ConnectedClient { client: "guest@machine".parse().unwrap(), last_connection: None }];
+    let report = Arc::new(SessionReport { clients, ..SessionReport::default() });
+    let build_report = |config: &VolumeConfig| {
+        let session = SessionId { frontend: id, incarnation: Incarnation(1), counter: 1 };
+        let address = SessionAddress {
+            volume: config.volume,
+            epoch: config.version.epoch,
+            session,
+            writer_generation: 0,
+        };
+        Message::ToController(
+            address,
+            FrontendMessage::Report { sequence: 1, report: report.clone() },
+        )
+    };
+    let has_session =
+        |name| cluster.show_volume(name)["frontends"].to_string().contains(&id.to_string());
+    let mut round_count = 0;
+    wait_until("its own volume has the session", || {
+        for node in &ALL_NODES[..3] {
+            let check =
+                NameCheck { name: "secret".into(), volume: VolumeId(1), created_unix_time: 0 };
+            for message in [
+                build_report(&secret),
+                Message::TakeOver(forged.clone()),
+                Message::FailOver(forged.clone()),
+                Message::Locate(secret.volume),
+                Message::FindName { name: "secret".into(), token: 1 },
+                Message::FindStoredName { name: "secret".into(), token: 2 },
+                Message::CheckNames { token: 3, checks: vec![check.clone()] },
+                Message::StartNameChecks(vec![check]),
+                Message::StartSearch(vec![
+                    SearchTarget::Volume(secret.volume),
+                    SearchTarget::Name(compute_name_hash("secret")),
+                ]),
+                Message::GetCatalog { host_digest: 0, volume_digest: Some(0) },
+                Message::GetCatalogPage(String::new()),
+                build_report(&own),
+            ] {
+                frontend.send(node, message);
+            }
+        }
+        (0..20).for_each(|_| frontend.run_iteration());
+        round_count += 1;
+        has_session("own") && round_count >= 10
+    });
+    assert!(!has_session("secret"));
+    assert_eq!(cluster.show_volume("secret")["epoch"], secret.version.epoch.number);
+    let received = format!("{:?}", frontend.messages);
+    assert_contains(&received, &own.volume.to_string());
+    for text in
+        [secret.volume.to_string(), get_volume_id(&cluster, "disk").to_string(), "blue".into()]
+    {
+        assert!(!received.contains(&text), "{text} is in {received}");
+    }
+}
+
+#[test]
+fn a_quota_bounds_concurrent_creates_clones_and_resizes() {
+    let (cluster, red) = start_tenants();
+    let success_count = thread::scope(|scope| {
+        let creates = Vec::from_iter((0..8).map(|index| {
+            let mut command = red.build_command(&format!("volume create v{index} --size 4MiB"));
+            scope.spawn(move || command.output().unwrap().status.success())
+        }));
+        creates.into_iter().map(|create| usize::from(create.join().unwrap())).sum::<usize>()
+    });
+    // The commands may ask different nodes, each of which admits up to the quota.
+    assert!((3..8).contains(&success_count), "{success_count}");
+    red.run("snapshot create own first");
+    for line in [
+        "volume create more --size 512B",
+        "volume clone own/first more",
+        "volume resize own --size 5MiB",
+    ] {
+        assert_contains(&red.run_failing(line), "exceed its quota");
+    }
+    assert_contains(
+        &cluster.run_failing(&["volume", "resize", "own", "--size", "5MiB"]),
+        "exceed its quota",
+    );
+    red.run("volume create own --size 4MiB --if-not-exists");
+    cluster.run(&["tenant", "set", "red", "--quota", "1GiB"]);
+    red.run("volume resize own --size 5MiB");
+    let tenants = &cluster.run_json(&["df"])["tenants"];
+    assert_eq!(tenants[1]["provisioned_bytes"], (5 + 4 * success_count) << 20, "{tenants}");
+}
+
+#[test]
+fn a_tenant_clones_a_shared_image_and_nothing_else_of_its_volume() {
+    let (cluster, red) = start_tenants();
+    assert_contains(
+        &red.run_failing("volume clone secret/first copy"),
+        "neither this tenant's nor shared",
+    );
+    assert_contains(
+        &red.run_failing("volume clone secret/absent copy"),
+        "neither this tenant's nor shared",
+    );
+    cluster.run(&["image", "share", "secret/first"]);
+    assert_contains(&red.run("image list"), "secret/first");
+    red.run("volume clone secret/first copy");
+    let attach = red.start_attach(&cluster, "attach");
+    run_qemu_io(&attach.get_uri("copy"), &["read -P 7 0 4k", "write 0 4k"]);
+    red.run_failing("snapshot delete secret/first");
+    red.run_failing("image unshare secret/first");
+    cluster.run(&["image", "unshare", "secret/first"]);
+    red.run_failing("volume clone secret/first second");
+    cluster.run(&["volume", "clone", "secret/first", "second"]);
+    assert_eq!(cluster.show_volume("second")["tenant"], "blue");
+    run_qemu_io(&cluster.get_uri("node1", "secret"), &["read -P 7 0 4k"]);
+}
+
+#[test]
+fn a_recovered_volume_keeps_its_tenant() {
+    let (cluster, red) = start_tenants();
+    cluster.control_nodes("kill", &["node2", "node3"]);
+    cluster.wait_until_state("own", "unavailable");
+    let name = cluster.recover_volume("own", &[]);
+    assert_contains(&red.run(&format!("volume show {name} --json")), r#""tenant": "red""#);
+}
+
+#[test]
+fn a_tenant_that_is_created_again_does_not_revive_its_certificates() {
+    let (cluster, old) = start_tenants();
+    assert_contains(&cluster.run_failing(&["tenant", "create", "red"]), "already exists");
+    assert_contains(&cluster.run_failing(&["tenant", "delete", "red"]), "has the volume own");
+    old.run("volume delete own");
+    cluster.run(&["tenant", "delete", "red"]);
+    let new = Tenant::create(&cluster, "red", "none");
+    new.run("volume create own --size 4MiB");
+    let node = cluster.get_node("node1");
+    run_command(&mut build_nbdinfo(&new.get_tls_uri(&node, "own"), "--size"));
+    run_failing_command(&mut build_nbdinfo(&old.get_tls_uri(&node, "own"), "--size"));
+    assert_eq!(send_request(&node, &old.get_credentials("admin"), "GET", "/v1/volumes").0, 0);
+    assert_contains(&cluster.run(&["cert", "list"]), "red (deleted)");
+}

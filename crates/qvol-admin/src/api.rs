@@ -351,7 +351,7 @@ async fn create_volumes(
     Body(request): Body<CreateRequest>,
 ) -> JsonResult<Vec<CreateOutcome>> {
     let tenant = service.select_tenant(scope, request.tenant.as_deref()).await?;
-    service.create_volumes(request, tenant, None).await.map(Json)
+    service.create_volumes(request, scope, tenant, None).await.map(Json)
 }
 
 /// One volume, with its recent events.

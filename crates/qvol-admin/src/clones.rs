@@ -233,7 +233,7 @@ async fn clone_snapshot(
             nodes,
             tenant: None,
         };
-        outcomes = service.create_volumes(request, tenant, Some(image.into())).await?;
+        outcomes = service.create_volumes(request, scope, tenant, Some(image.into())).await?;
     }
     Ok(Json(CloneReport { publication, outcomes }))
 }

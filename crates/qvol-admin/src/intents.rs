@@ -20,6 +20,7 @@ impl Service {
     pub async fn create_volumes(
         &self,
         request: CreateRequest,
+        scope: tenant_access::Scope,
         tenant: Option<TenantId>,
         image: Option<Arc<Image>>,
     ) -> ApiResult<Vec<CreateOutcome>> {
@@ -59,6 +60,13 @@ impl Service {
                 name: NameKind::Generated.format_name(&name, location.volume),
                 error: None,
             },
+            // The cause may name another tenant's volume by its id.
+            Err(IntentError::AlreadyExists(_)) if scope.0.is_some() => {
+                let message = format!(
+                    "volume {name} already exists, or its name is reserved: choose another name"
+                );
+                CreateOutcome { name, error: Some(ApiError::refused(message)) }
+            }
             result => CreateOutcome { name, error: result.err().map(ApiError::from) },
         });
         Ok(outcomes.collect())

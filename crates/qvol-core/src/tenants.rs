@@ -18,7 +18,7 @@ pub const MAX_TENANT_COUNT: usize = 2048;
 pub const MAX_SHARED_IMAGE_COUNT: usize = 2048;
 
 /// The id of a tenant's frontend has these bits, then 20 for the tenant and 32 for the instance.
-const TENANT_MARKER: u64 = 0xfff << 52;
+const TENANT_MARKER: u64 = 0xffe << 52;
 
 /// Random, from 1 to [`TenantId::MAX`], and never reused. A deleted name comes back under a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,14 +43,15 @@ impl NodeId {
             Some(tenant) => {
                 Self(TENANT_MARKER | u64::from(tenant.0) << 32 | u64::from(hash as u32))
             }
-            None if plain.get_tenant().is_some() => Self(plain.0 & !(1 << 52)),
+            None if plain.get_tenant().is_some() => Self(plain.0 | 1 << 52),
             None => plain,
         }
     }
 
     /// Returns `None` for a host, and for a frontend that may open every volume.
     pub fn get_tenant(self) -> Option<TenantId> {
-        (self.0 >= TENANT_MARKER).then_some(TenantId((self.0 >> 32) as u32 & TenantId::MAX.0))
+        (self.0 >> 52 == TENANT_MARKER >> 52)
+            .then_some(TenantId((self.0 >> 32) as u32 & TenantId::MAX.0))
     }
 }
 

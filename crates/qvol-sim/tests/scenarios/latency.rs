@@ -179,3 +179,25 @@ fn a_controller_that_was_starved_is_replaced_as_quickly_as_any_other() {
     let stall = cluster.time_write(client, X);
     assert!(stall < from_millis(1500), "{stall:?}");
 }
+
+/// Returns how many of 200 reads on A also went to another host, after 20 that measure the latency.
+fn count_remote_reads(slow_down: fn(&mut Cluster)) -> usize {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    let client = cluster.attach_writer(A);
+    cluster.write(client, X);
+    slow_down(&mut cluster);
+    (0..20).for_each(|_| _ = cluster.read(client, X));
+    let queries = cluster.intercept(Action::Watch, &[A], &[B, C], match_request!(Query { .. }));
+    (0..200).for_each(|_| _ = cluster.read(client, X));
+    cluster.get_matches(queries).len()
+}
+
+#[test]
+fn reads_leave_the_local_replica_for_a_slow_disk_and_not_for_a_slow_cpu() {
+    assert_eq!(count_remote_reads(|cluster| cluster.set_poll_time(A, Some(from_millis(3)))), 0);
+    let remote_count = count_remote_reads(|cluster| {
+        let latency = from_millis(5);
+        cluster.set_disk_conditions(A, DiskConditions { latency, ..Default::default() });
+    });
+    assert!(remote_count >= 190, "{remote_count} remote reads");
+}

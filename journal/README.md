@@ -99,6 +99,7 @@ the [manual](../README.md#documentation) describes the present.
 
 - [A thread for the gateway and for each shard](threads.md)
 - [CPU and latency of the data path, outside the storage engine](data-path.md)
+- [The controller's CPU](controller-cpu.md)
 - [Reads, partial writes and a node's memory](read-path.md)
 - [A node's memory budget](memory-budget.md)
 - [Polling for a serial writer](busy-polling.md)

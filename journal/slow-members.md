@@ -79,4 +79,9 @@ The last fix took four attempts. These are the longest waits beside a link that 
 | Within 1 s, and all resume together | 48 | 259 to 453 | 265 to 290 |
 | **At once, if it has more than the usual backlog** | 48 | 255 to 264 | 265 to 282 |
 
-Any volume that stays out of step recreates the fault. `resync_admission_protects_bystanders` is still sensitive: seeds 1 to 4 gave 2.94, 3.14, 3.10 and 3.06 against its limit of 3.
+Any volume that stays out of step recreates the fault.
+
+`a_slow_link_does_not_multiply_the_data_of_reads` failed in 1 of 12 variants, and in 10 once reads completed at once. A confirmation and the frontend's probe both waited
+behind the reads' data, which caused an early failover. The controller now sends a status when a late read waits for its round, and 24 variants pass.
+
+`resync_admission_protects_bystanders` is still sensitive: seeds 1 to 4 gave 2.94, 3.14, 3.10 and 3.06 against its limit of 3.

@@ -146,10 +146,10 @@ impl World {
     ) {
         let (cut, size_bytes) =
             snapshot.map_or((LIVE_CUT, config.size_bytes), |it| (it.cut, it.size_bytes));
-        let blocks = self.inspect_range_at(config.voters[0], region.clone(), cut);
+        let blocks = self.inspect_with_image(config, config.voters[0], region.clone(), cut);
         for voter in &config.voters[1..] {
             for (expected, actual) in
-                blocks.iter().zip(self.inspect_range_at(*voter, region.clone(), cut))
+                blocks.iter().zip(self.inspect_with_image(config, *voter, region.clone(), cut))
             {
                 assert_eq!(*expected, actual, "the replicas of volume{volume} differ");
             }
@@ -162,10 +162,7 @@ impl World {
                     let first_sector = block.first_block * SECTORS_PER_BLOCK;
                     stored.extend(decode_sectors(&data.bytes, first_sector).map(Some));
                 }
-                BlockContent::Zero => {
-                    let is_from_image = block.version == 0 && config.image.is_some();
-                    stored.extend([(!is_from_image).then_some(0); SECTORS_PER_BLOCK as usize])
-                }
+                BlockContent::Zero => stored.extend([Some(0); SECTORS_PER_BLOCK as usize]),
                 BlockContent::Corrupt | BlockContent::Unreadable => {
                     panic!("every copy of block {} is corrupt", block.first_block)
                 }
@@ -177,13 +174,9 @@ impl World {
             Some(snapshot) => self.add_snapshot_client(node, volume, snapshot),
             None => self.add_pinned_client(node, volume),
         };
-        let request = self.check_success(client, Access::Read, sectors);
+        let request = self.check_success(client, Access::Read, sectors.clone());
         self.remove_client(client);
-        let Some(Outcome::Read(values)) = &self.get_request(request).outcome else {
-            unreachable!("the read has succeeded")
-        };
-        // `check_history` compares what comes from an image with the parent's writes.
-        let expected = stored.into_iter().zip(values).map(|(stored, value)| stored.or(*value));
-        assert_eq!(*values, Vec::from_iter(expected));
+        stored.truncate(sectors.count());
+        assert_eq!(self.get_request(request).outcome, Some(Outcome::Read(stored)));
     }
 }

@@ -55,14 +55,15 @@ impl Run {
         }
     }
 
-    /// Whether `volume` is a clone, and no host has or can fetch its image. Only overlapping losses may cause that.
+    /// Whether `volume` is a clone, and no host has or can fetch its image.
     pub(super) fn has_lost_image(&mut self, volume: VolumeIndex) -> bool {
         let Some(image) = self.world.get_volume(volume).image.clone() else { return false };
         let is_lost = !self.world.try_run_until(from_millis(60_000), |world| {
             world.get_config(volume).is_deleted
                 || world.list_hosts().any(|host| world.has_image(host, &image))
         });
-        assert!(!is_lost || self.damage.has_overlap(), "volume{volume} has lost its image");
+        let is_expected = self.damage.may_lack_image(&self.world, volume);
+        assert!(!is_lost || is_expected, "volume{volume} has lost its image");
         is_lost
     }
 

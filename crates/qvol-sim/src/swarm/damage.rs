@@ -1,8 +1,12 @@
 //! What the faults of a run may have destroyed. Every allowance of the checks rests on this record.
 
-use std::{collections::BTreeMap, iter::successors, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+    ops::Range,
+};
 
-use qvol_core::{Member, ReplicaId};
+use qvol_core::{Member, REPLICA_COUNT, ReplicaId};
 
 use crate::{NodeIndex, VolumeIndex, World};
 
@@ -147,6 +151,15 @@ impl DamageLog {
         // A recovered volume starts with one copy of each block, and accepts that copy's damage.
         losses.extend((lineage.len() > 1).then_some((RECOVERY_HOST, Extent::AnyBlock)));
         losses
+    }
+
+    /// Whether overlapping faults may have damaged the image of each voter. A recovery leaves one.
+    pub fn may_lack_image(&self, world: &World, clone: VolumeIndex) -> bool {
+        // A fault can reach an image before its clone exists.
+        let losses = self.losses.iter().filter(|it| !matches!(it.extent, Extent::Block(_)));
+        let hosts = BTreeSet::from_iter(losses.map(|it| it.host).filter(|it| *it != RECOVERY_HOST));
+        let copy_count = if world.get_volume(clone).origin.is_some() { 1 } else { REPLICA_COUNT };
+        self.has_overlap && hosts.len() >= copy_count
     }
 
     /// Whether an intact replica of `volume` may be unable to read `block`.

@@ -1,8 +1,10 @@
 //! Relates clones to their images and parents.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-use qvol_core::{Call, Image, ImageId, Reply, Snapshot};
+use qvol_core::{
+    BlockRun, Call, Image, ImageId, LIVE_CUT, LogIndex, Member, Reply, Snapshot, VolumeConfig,
+};
 
 use super::{NodeIndex, VolumeIndex, World};
 
@@ -35,6 +37,26 @@ impl World {
         let process = self.machines[host].process.as_ref();
         let mut shards = self.list_slots(host).into_iter().filter_map(|it| process?.get_shard(it));
         shards.any(|shard| shard.has_image(image))
+    }
+
+    /// As [`Self::inspect_range_at`], with the content of that disk's image in each unwritten block.
+    pub(crate) fn inspect_with_image(
+        &mut self,
+        config: &VolumeConfig,
+        member: Member,
+        range: Range<u64>,
+        cut: LogIndex,
+    ) -> Vec<BlockRun> {
+        let mut blocks = self.inspect_range_at(member, range.clone(), cut);
+        if let Some(image) = &config.image {
+            let node = self.get_node_index(member.node);
+            let tree = self.find_slot_image_tree(node, member.slot, image.get_id());
+            let base = self.inspect_range_at(tree.expect("a voter has the image"), range, LIVE_CUT);
+            for (block, base) in blocks.iter_mut().zip(base).filter(|(it, _)| it.version == 0) {
+                block.content = base.content;
+            }
+        }
+        blocks
     }
 
     /// Removes the data of a copy behind its shard, which notices that at its next start.

@@ -2,7 +2,7 @@
 
 use qvol_core::{
     Call, CallError, Image, ImageId, ImageOrigin, Member, PublishProgress, PublishRequest,
-    RecordKey, Reply, Snapshot, Storage, VolumeLocation,
+    RecordKey, Reply, Slot, Snapshot, Storage, VolumeLocation,
 };
 
 use crate::{NodeIndex, VolumeIndex, World};
@@ -65,19 +65,25 @@ impl World {
 
     /// Returns the tree of a whole or partial copy, for the methods that take a replica.
     pub fn find_image_tree(&self, node: NodeIndex, id: ImageId) -> Option<Member> {
+        self.list_slots(node).into_iter().find_map(|slot| self.find_slot_image_tree(node, slot, id))
+    }
+
+    pub(crate) fn find_slot_image_tree(
+        &self,
+        node: NodeIndex,
+        slot: Slot,
+        id: ImageId,
+    ) -> Option<Member> {
         #[derive(serde::Deserialize)]
         struct ImageRecord {
             origin: ImageOrigin,
         }
-        self.list_slots(node).into_iter().find_map(|slot| {
-            let mut records = self.get_slot_storage(node, slot)?.list_records().into_iter();
-            records.find_map(|(key, value)| {
-                let RecordKey::Image(replica) = key else { return None };
-                let record: ImageRecord = serde_json::from_slice(&value).expect("a record is JSON");
-                let member =
-                    Member { replica, node: self.get_node_id(node), slot, host_generation: 0 };
-                (record.origin.get_id() == id).then_some(member)
-            })
+        let mut records = self.get_slot_storage(node, slot)?.list_records().into_iter();
+        records.find_map(|(key, value)| {
+            let RecordKey::Image(replica) = key else { return None };
+            let record: ImageRecord = serde_json::from_slice(&value).expect("a record is JSON");
+            let member = Member { replica, node: self.get_node_id(node), slot, host_generation: 0 };
+            (record.origin.get_id() == id).then_some(member)
         })
     }
 

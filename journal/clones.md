@@ -28,6 +28,7 @@ already lists the written blocks, and which are discards. Laid over the image's 
 - Seed 383 of `--clones` recovered a clone whose image no member could get. Its learner waited for the image for ever, and its writes for that learner. A learner that replaces no voter now goes ahead if no member has the image.
 - The cause in that seed was one rotten block in the last copy, which also kept any lost replica from being replaced. The image's fetch now copies such a block as corrupt after 60 s, as a resync does.
 - Status took a replica without its image for complete while the volume had no controller, and the rebalancer planned a clone's move without its image's bytes.
+- With one of the parent's hosts down, each clone waited a second for that host's status: 1.03 to 1.37 s in four runs. The survey now ends once the volume is known to serve: 0.07 to 0.44 s.
 
 Without the image in block status, three scenarios fail, the one on full disks among them. Without the gate, `a_learner_has_the_image_before_it_gets_a_vote` fails.
 

@@ -42,10 +42,16 @@ The default throttle starts at 16 MiB/s and grows by a quarter every 100 ms, whi
 - A holder repaired only the corrupt block that a peer had asked for, and kept its other one until the next background pass. A scrub now follows a repair, at most every five minutes.
 - A scenario expected a refused publication to leave no copy, and the first guess was that an order had overtaken the cancellation. The trace showed
   that the first host had finished: its two children each get half its rate. Whole copies stay, since the next publication uses them.
+- A review found two ways to free the last intact copy of a block. A voter that was down and had been replaced returned with its image, but its successors had restarted
+  and forgotten their corrupt blocks, so nobody asked within its minute. And a fetch that advanced no longer searched, so its source was freed in the middle of the copy.
+  The record now has the corrupt blocks, and a fetch is a use. Retaining the replaced voter was not chosen: no overwrite repairs an image, so one lost block would fill the retained list for good.
+- A copy without its hash served nothing, so one lost block of the last copy cost the whole image. Only its holes are in doubt, and clones now read its data.
+- An unused image kept its space for a day, so moving its clones off a filling disk freed none of it. A disk that admits no learner now frees it after a minute.
+- Ctrl-C deleted the partial copies at once, so each cancelled job restarted the publication that all others waited for. A disk now waits 2 s for another order.
 
 ## Limits
 
 - A fetch has one chunk in flight, so a round trip bounds its rate.
 - Only the fetching disk's throttle paces the reads of the snapshot. On the parent's disks they count as that volume's reads.
 - A gateway asks every host for its copies, every 2 s while it has callers. It may report a copy that another gateway deleted up to 5 s earlier. The shard then refuses the clone.
-- A damaged tree that also has a corrupt block cannot be checked against its hash. It serves nothing until another holder or the snapshot has repaired that block.
+- A damaged tree that also has a corrupt block cannot be checked against its hash. It serves its data to its own clones, and nothing to other disks. So damaged copies do not repair each other without a whole one or the snapshot.

@@ -362,7 +362,9 @@ async fn get_volume(
 ) -> JsonResult<VolumeReport> {
     let volume = match selector.id {
         Some(_) => service.cluster.select_volume(&selector).await?.1,
-        None => service.cluster.find_volume(&selector.name).await?.1,
+        None => {
+            service.cluster.find_volume(&selector.name, crate::cluster::Coverage::AllHosts).await?.1
+        }
     };
     Ok(Json(volume.into_detailed_report()))
 }

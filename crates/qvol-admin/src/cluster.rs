@@ -37,7 +37,17 @@ const MAX_SURVEY_DURATION: Duration = Duration::from_secs(4);
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(900);
 /// For calls that write to a host's disk.
 pub const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long [`Coverage::Majority`] waits for more answers, once the volume is known to serve.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(50);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Which of a volume's hosts a survey waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Coverage {
+    AllHosts,
+    /// For a caller that then asks the controller, so that a dead member does not delay it.
+    Majority,
+}
 
 pub struct Cluster {
     pub node: Arc<dyn NodeClient>,
@@ -137,6 +147,7 @@ impl Cluster {
         catalog: CatalogCopy,
         name: &str,
         first_nodes: &[NodeId],
+        coverage: Coverage,
     ) -> (Survey, BTreeSet<NodeId>) {
         let mut answers = BTreeMap::new();
         let mut asked_nodes = BTreeSet::new();
@@ -149,7 +160,16 @@ impl Cluster {
                     (node, self.call(call, STATUS_TIMEOUT).await.ok().and_then(to_host_status))
                 });
             }
-            match pending.next().await {
+            let next = match tokio::time::timeout(STRAGGLER_TIMEOUT, pending.next()).await {
+                Ok(next) => next,
+                Err(_) => {
+                    let is_sufficient = coverage == Coverage::Majority
+                        && (self.build_survey(catalog.clone(), answers.clone()).find_volume(name))
+                            .is_ok_and(|it| it.is_serving() && it.report.controller.is_some());
+                    if is_sufficient { None } else { pending.next().await }
+                }
+            };
+            match next {
                 Some((node, Some(status))) => {
                     named_nodes = list_named_nodes(&status, name);
                     named_nodes.retain(|node| catalog.hosts.contains_key(node));
@@ -163,7 +183,11 @@ impl Cluster {
 
     /// Surveys the volume's own nodes or, if neither the cached catalog nor a lookup leads to one
     /// that serves, all hosts.
-    pub async fn find_volume(&self, name: &str) -> ApiResult<(Survey, SurveyedVolume)> {
+    pub async fn find_volume(
+        &self,
+        name: &str,
+        coverage: Coverage,
+    ) -> ApiResult<(Survey, SurveyedVolume)> {
         qvol_core::validate_name(name).map_err(ApiError::invalid)?;
         let mut catalog = self.get_catalog().await?;
         if !catalog.volumes.contains_key(name) {
@@ -180,7 +204,7 @@ impl Cluster {
         let locations = catalog.list_locations(name);
         let first_nodes = Vec::from_iter(locations.flat_map(|location| location.nodes.clone()));
         let (mut survey, asked_nodes) =
-            self.survey_volume(catalog.clone(), name, &first_nodes).await;
+            self.survey_volume(catalog.clone(), name, &first_nodes, coverage).await;
         if !survey.find_volume(name).is_ok_and(|volume| volume.is_serving()) {
             let other_nodes = catalog.hosts.keys().filter(|node| !asked_nodes.contains(node));
             let other_nodes: Vec<NodeId> = other_nodes.copied().collect();
@@ -188,7 +212,8 @@ impl Cluster {
             // Only its own hosts' full answers have the volume's events.
             let nodes = survey.find_volume(name)?.location.nodes;
             let nodes = nodes.into_iter().filter(|node| survey.answers.contains_key(node));
-            let (full, _) = self.survey_volume(catalog, name, &Vec::from_iter(nodes)).await;
+            let (full, _) =
+                self.survey_volume(catalog, name, &Vec::from_iter(nodes), coverage).await;
             survey.answers.extend(full.answers);
         }
         let volume = survey.find_volume(name)?;

@@ -20,7 +20,7 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
 
 impl Service {
     /// Also returns the writer's state, if a majority has confirmed it.
-    async fn confirm_version(
+    pub(crate) async fn confirm_version(
         &self,
         survey: &Survey,
         volume: SurveyedVolume,

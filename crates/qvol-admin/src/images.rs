@@ -22,8 +22,9 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     api::{Body, IdQuery, JsonResult, Name, Options, Selected, Shared},
+    cluster::Coverage,
     service::Service,
-    snapshot_commands::read_confirmed_version,
+    snapshot_commands::require_majority,
     snapshots::{SelectedSnapshot, SnapshotParameter},
     survey::Survey,
     *,
@@ -125,7 +126,7 @@ struct ImageParameter {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct DeletionQuery {
-    /// Delete only the partial copies, which cancels a publication.
+    /// Delete only the partial copies, unless another caller still waits for them.
     partial: Option<bool>,
 }
 
@@ -185,7 +186,9 @@ impl Service {
             return to_request(origin, Vec::new());
         }
         let mut from_majority = std::pin::pin!(async {
-            let version = read_confirmed_version(self, volume).await?;
+            let (survey, found) =
+                self.cluster.select_volume_with(volume, Coverage::Majority).await?;
+            let version = require_majority(volume, self.confirm_version(&survey, found).await?.0)?;
             let found = version.select_snapshot(&volume.name, snapshot)?;
             if found.is_incomplete {
                 return Err(ApiError::refused(format!(
@@ -320,7 +323,7 @@ async fn delete_image(
     let copies = Vec::from_iter(survey.list_image_copies().filter(|it| it.2.origin.get_id() == id));
     let replica_count: usize = copies.iter().map(|(.., copy)| copy.replica_count).sum();
     let call = match partial {
-        Some(true) => ImageCall::Cancel(id),
+        Some(true) => ImageCall::Abandon(id),
         _ if copies.is_empty() => {
             return Err(ApiError::not_found(format!("no image {id}; see `qvol image list`")));
         }

@@ -3,7 +3,11 @@
 use qvol_core::{HostCall, NodeId, ReplicaStatus, Reply, VolumeId, VolumeSelector};
 
 use crate::{
-    cluster::Cluster, names::NameGroup, survey::Survey, surveyed_volume::SurveyedVolume, *,
+    cluster::{Cluster, Coverage},
+    names::NameGroup,
+    survey::Survey,
+    surveyed_volume::SurveyedVolume,
+    *,
 };
 
 impl Cluster {
@@ -46,7 +50,15 @@ impl Cluster {
         &self,
         selector: &VolumeSelector,
     ) -> ApiResult<(Survey, SurveyedVolume)> {
-        match self.find_volume(&selector.name).await {
+        self.select_volume_with(selector, Coverage::AllHosts).await
+    }
+
+    pub async fn select_volume_with(
+        &self,
+        selector: &VolumeSelector,
+        coverage: Coverage,
+    ) -> ApiResult<(Survey, SurveyedVolume)> {
+        match self.find_volume(&selector.name, coverage).await {
             Ok((survey, volume)) => {
                 let is_sole = volume.report.controller.is_some()
                     && survey.list_candidates(&selector.name).len() == 1;

@@ -16,7 +16,13 @@ pub(crate) async fn read_confirmed_version(
     target: &impl CommandTarget,
     volume: &VolumeSelector,
 ) -> ApiResult<VolumeVersion> {
-    let version = target.read_version(volume).await?;
+    require_majority(volume, target.read_version(volume).await?)
+}
+
+pub(crate) fn require_majority(
+    volume: &VolumeSelector,
+    version: VolumeVersion,
+) -> ApiResult<VolumeVersion> {
     if version.version.is_none() {
         let error = ApiError::lacks_majority(&volume.name);
         let message = format!("cannot read the snapshots of {volume}: {error}");

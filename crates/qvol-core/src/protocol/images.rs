@@ -137,6 +137,8 @@ pub enum ImageCall {
     Delete(ImageId),
     /// Deletes the partial copies that no replica names.
     Cancel(ImageId),
+    /// The same a few seconds later, unless another caller's publication still orders the copy.
+    Abandon(ImageId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

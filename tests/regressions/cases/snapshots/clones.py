@@ -1,5 +1,6 @@
 """Clones stay exact without their parent and the store, through damage and on full disks."""
 
+import os
 import random
 
 from cases.snapshots.commands import INVALID, NOT_FOUND, REFUSED, check_exit_codes
@@ -137,6 +138,33 @@ def damaged_image_and_recovery():
     cluster.wait_until_healthy()
     cluster.kill_nodes("node4")
     check_content(cluster, recovered, content, "node2")
+
+
+@register_case()
+def revert_and_removal_of_a_disk_and_a_host():
+    cluster = DevCluster(5)
+    content, _ = create_golden_image(cluster)
+    cluster.run_cli(f"volume clone disk/golden vm --nodes {FIRST_HOSTS}")
+    cluster.run_cli("volume delete disk")
+    change_clone(cluster, "vm", content, 1)
+    cluster.run_cli("snapshot create vm kept")
+    change_clone(cluster, "vm", bytearray(content), 2)
+    cluster.run_cli("snapshot revert vm kept")
+
+    os.mkdir("added")
+    cluster.run_cli(f"disk add node2 {os.path.abspath('added')}")
+    cluster.run_cli("disk drain node2 0")
+    cluster.retry_cli("disk remove node2 0")
+    cluster.run_cli("host drain node3")
+    cluster.stop_nodes("node3")
+    cluster.retry_cli("host remove node3")
+    # Both remaining copies of the image were made by the drains.
+    cluster.kill_nodes("node1")
+    check_content(cluster, "vm", content, "node2")
+    cluster.run_cli("volume clone vm/kept successor", "node2")
+    cluster.run_cli("snapshot delete vm kept", "node2")
+    for name in ("vm", "successor"):
+        check_content(cluster, name, content, "node4")
 
 
 @register_case()

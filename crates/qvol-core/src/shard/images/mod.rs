@@ -77,6 +77,8 @@ struct StoredImage {
     replica_count: usize,
     /// As `record.used_at`, on the monotonic clock. A start counts as a use.
     used_at: Duration,
+    /// When a caller gave up the publication, unless another has ordered the copy since.
+    abandoned_at: Option<Duration>,
 }
 
 impl StoredImage {
@@ -86,7 +88,15 @@ impl StoredImage {
             Stage::Suspect => RangeSet::new(),
             _ => record.corrupt_blocks.clone(),
         };
-        Self { tree, record, is_durable: true, corrupt_blocks, replica_count: 0, used_at: now }
+        Self {
+            tree,
+            record,
+            is_durable: true,
+            corrupt_blocks,
+            replica_count: 0,
+            used_at: now,
+            abandoned_at: None,
+        }
     }
 
     fn is_usable(&self) -> bool {

@@ -12,6 +12,10 @@ const MIN_UNUSED_TIME: Duration = Duration::from_secs(60);
 const MAX_UNUSED_TIME: Duration = Duration::from_secs(24 * 3600);
 /// An interrupted publication can resume within this time.
 const MAX_PARTIAL_TIME: Duration = Duration::from_secs(3600);
+/// An order that arrives within this time of an abandonment may have been sent before it.
+const ORDER_DELAY: Duration = Duration::from_millis(500);
+/// An abandoned copy waits this long for the order of another caller's publication.
+const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The record's time of use lags by at most this much.
 const USE_SAVE_INTERVAL: Duration = Duration::from_secs(600);
 /// An unused image's snapshot is checked ever less often, up to this interval.
@@ -47,6 +51,11 @@ impl StoredImage {
             self.record.used_at = context.unix_time;
             self.save(storage);
         }
+    }
+
+    pub(super) fn record_order(&mut self, context: &Context, storage: &mut impl Storage) {
+        self.abandoned_at.take_if(|at| context.get_elapsed(*at) > ORDER_DELAY);
+        self.record_use(context, storage);
     }
 
     fn is_expired(&self, context: &Context) -> bool {
@@ -111,6 +120,12 @@ impl Retention {
             stored.replica_count = named.get(id).map_or(0, |(_, count)| *count);
             if stored.replica_count > 0 {
                 stored.record_use(context, storage);
+            }
+            let abandoned_at =
+                stored.abandoned_at.take_if(|at| context.get_elapsed(*at) > ABANDONMENT_TIMEOUT);
+            if abandoned_at.is_some() && stored.is_partial() && stored.replica_count == 0 {
+                freed.push(*id);
+                continue;
             }
             let unused_time = context.get_elapsed(stored.used_at);
             if unused_time < MIN_UNUSED_TIME {

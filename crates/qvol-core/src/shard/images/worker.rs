@@ -238,6 +238,12 @@ impl ImageWorker {
                 cancel_copy(disk, replicas, id);
                 Ok(Reply::Done)
             }
+            ImageCall::Abandon(id) => {
+                if let Some(stored) = disk.images.by_id.get_mut(&id) {
+                    stored.abandoned_at = Some(context.now);
+                }
+                Ok(Reply::Done)
+            }
             ImageCall::Delete(id) => match list_named_images(replicas).get(&id) {
                 Some((_, count)) => Err(CallError::Refused(format!(
                     "{count} replicas of clones on host {} need it",
@@ -291,7 +297,7 @@ impl ImageWorker {
                 "host {host} has too little disk space for a clone"
             )));
         }
-        stored.record_use(context, storage);
+        stored.record_order(context, storage);
         stored.record.content = stored.record.content.or(content);
         stored.record.volume_nodes =
             volume_nodes.into_iter().take(MAX_IMAGE_SOURCE_COUNT).collect();

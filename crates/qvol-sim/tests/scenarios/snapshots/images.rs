@@ -31,6 +31,15 @@ impl Fixture {
     fn new(storage: StorageKind, host_count: usize, seed: u64) -> Self {
         let mut resync = ResyncLimits::default();
         (resync.min_rate.0, resync.max_rate.0) = (RATE, RATE);
+        Self::with_limits(storage, host_count, seed, resync)
+    }
+
+    fn with_limits(
+        storage: StorageKind,
+        host_count: usize,
+        seed: u64,
+        resync: ResyncLimits,
+    ) -> Self {
         let settings = Settings { resync, ..Settings::default() };
         let options = WorldOptions { storage, host_count, seed, settings, ..build_options() };
         let mut cluster = Cluster::new(options, SIZE_BYTES);
@@ -252,6 +261,49 @@ fn cancelling_frees_only_partial_copies() {
     }
     fixture.cluster.run_for(10 * SECOND);
     assert_eq!(fixture.list_copies(), holders);
+}
+
+#[test]
+fn an_abandoned_publication_frees_its_copies_unless_another_caller_waits() {
+    for has_other_caller in [false, true] {
+        let mut resync = ResyncLimits::default();
+        (resync.min_rate.0, resync.max_rate.0) = (RATE / 4, RATE / 4);
+        let mut fixture = Fixture::with_limits(StorageKind::Model, 5, 0, resync);
+        fixture.advance(D, 4);
+        for node in fixture.list_copies() {
+            let call = ImageCall::Abandon(fixture.request.origin.get_id());
+            fixture.cluster.call_host(node, HostCall::Image(call)).unwrap();
+        }
+        if has_other_caller {
+            fixture.publish(E);
+            assert_eq!(fixture.count_received_bytes(), 3 * DATA_BYTES, "a copy started over");
+        } else {
+            fixture.cluster.run_for(3 * SECOND);
+            assert_eq!(fixture.list_copies(), NO_HOSTS);
+        }
+    }
+}
+
+#[test]
+fn a_learner_needs_space_only_for_the_part_of_its_image_that_the_disk_lacks() {
+    let mut fixture = Fixture::new(StorageKind::Model, 5, 0);
+    (fixture.request.hosts, fixture.request.host_count) = (vec![fixture.cluster.get_node_id(A)], 1);
+    let image = Some(fixture.cluster.publish_image(A, &fixture.request).unwrap().into());
+    fixture.request.hosts = vec![fixture.cluster.get_node_id(D)];
+    fixture.advance(A, 2);
+    fixture.cluster.intercept(Action::Drop, ANY, &[D], |it| matches!(it, Message::Image(_)));
+    fixture.cluster.run_for(SECOND);
+    let copied_bytes = fixture.get_copy(D).unwrap().allocated_bytes;
+    assert!((DATA_BYTES / 4..DATA_BYTES * 3 / 4).contains(&copied_bytes), "{copied_bytes}");
+
+    let space = fixture.cluster.get_host_status(D).disks.into_values().next().unwrap().space;
+    let spare_bytes = space.get_available_bytes(true) - (DATA_BYTES - copied_bytes);
+    let are_admitted = [spare_bytes + 1, spare_bytes].map(|required_bytes| {
+        let (volume, image) = (qvol_core::VolumeId(7), image.clone());
+        let call = HostCall::CreateReplica { volume, required_bytes, is_learner: true, image };
+        fixture.cluster.call_host(D, call).is_ok()
+    });
+    assert_eq!(are_admitted, [false, true]);
 }
 
 #[test]

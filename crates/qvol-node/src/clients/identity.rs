@@ -115,7 +115,7 @@ impl ProcessTable {
                 || is_pid_reused())
     }
 
-    /// Returns field 22 of `/proc/PID/stat`, or `None` if it is hidden.
+    /// Returns field 22 of `/proc/PID/stat`, or `None` if it is hidden or gone.
     fn read_start_time(&self, pid: u32) -> io::Result<Option<u64>> {
         use io::ErrorKind::{NotFound, PermissionDenied};
         if !self.is_procfs_usable {
@@ -123,6 +123,8 @@ impl ProcessTable {
         }
         let bytes = match fs::read(format!("/proc/{pid}/stat")) {
             Err(error) if matches!(error.kind(), NotFound | PermissionDenied) => return Ok(None),
+            // The process was reaped between the open and the read.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::SRCH) => return Ok(None),
             result => result?,
         };
         // Field 2, the name in parentheses, may contain any bytes.

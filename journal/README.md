@@ -34,6 +34,8 @@ the [manual](../README.md#documentation) describes the present.
 
 - [Storage: apply in place, or keep a log](storage-layout.md)
 - [The mapped layout](mapped-layout.md)
+- [The engine's CPU, and its costs at 9 TB](engine-at-real-size.md)
+- [Small overwrites are appended in a burst, and rewritten later](appended-overwrites.md)
 - [Storage: checkpoints without deadlock or stalls](storage-checkpoints.md)
 - [A checkpoint spills long tails to the data files](spilled-tails.md)
 - [Storage: io_uring or threads, and direct I/O or the page cache](storage-io-backend.md)

@@ -1,24 +1,33 @@
 //! Data and free space stay contiguous, or become so again.
 
-use std::{ops::Range, time::Duration};
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use fastrand::Rng;
-use qvol_core::{BLOCK_BYTES, Layers, Query, QueryResult, ReplicaId, Storage};
+use qvol_core::{
+    BLOCK_BYTES, BlockContent, LIVE_CUT, Layers, LogIndex, Query, QueryResult, ReplicaId, Storage,
+    StorageError,
+};
 use qvol_storage::EngineOptions;
 use rangemap::RangeSet;
 
 use crate::{
     crash::run_seeds,
-    harness::{FIRST, Harness, SECOND, build_entry, build_write, build_zero},
+    harness::{FIRST, Harness, SECOND, build_data, build_entry, build_write, build_zero},
     mapped_space::{assert_clean, create_harness, write_blocks},
 };
 
 const MIB: u64 = 1 << 20;
 const BLOCK_COUNT: u64 = 1024;
 
-/// Counts the requests of a read of `blocks`.
+/// Counts the requests of a read of `blocks`. It skips those that are only in memory.
 fn count_extents(harness: &mut Harness, replica: ReplicaId, blocks: Range<u64>) -> usize {
-    let offsets = Vec::from_iter(blocks.map(|block| harness.locate_data(replica, block).1));
+    let offsets = Vec::from_iter(
+        blocks.filter_map(|block| Some(harness.locate_block(replica, block).data.pop()?.1)),
+    );
     offsets.chunk_by(|left, right| left + BLOCK_BYTES == *right).count()
 }
 
@@ -192,4 +201,78 @@ fn resync_of_scattered_changes_fills_its_results_although_no_leaf_is_cached() {
     // The time of one scan is bounded to 48 full leaves.
     assert!(run_counts[0] >= 48 && run_counts[1] >= 48, "{run_counts:?}");
     assert_eq!(run_counts.iter().sum::<usize>(), 100);
+}
+
+/// Asserts that each block has the data of its entry of `seeds` at `cut`.
+fn assert_seeds(harness: &mut Harness, cut: LogIndex, seeds: &[u64]) {
+    for start in (0..seeds.len() as u64).step_by(64) {
+        let result = harness.run_query(FIRST, Query::new_blocks(start..start + 64, cut));
+        let Ok(QueryResult::Blocks(runs)) = result else { panic!("{result:?}") };
+        for (run, block) in runs.iter().flat_map(|run| run.get_blocks().map(move |it| (run, it))) {
+            let expected = BlockContent::Data(build_data(block..block + 1, seeds[block as usize]));
+            assert_eq!(run.slice(block..block + 1).content, expected, "block {block} at cut {cut}");
+        }
+    }
+}
+
+#[test]
+fn bursts_and_rewriting_survive_crashes_errors_snapshots_and_full_disks() {
+    const END: u64 = 256;
+    let [append_count, rewrite_count] = [0; 2].map(AtomicU64::new);
+    run_seeds(24, |seed| {
+        let mut rng = Rng::with_seed(seed);
+        let mut harness = Harness::create(EngineOptions {
+            min_append_rate: 100,
+            ..EngineOptions::for_simulation()
+        });
+        (0..END).step_by(64).for_each(|it| harness.write(FIRST, it..it + 64, 0));
+        let (mut seeds, mut snapshot) = ([0; END as usize], None);
+        let mut has_had_snapshot = false;
+        for round in 1..60 {
+            let old_count = count_extents(&mut harness, FIRST, 0..END);
+            match rng.u8(..12) {
+                0..4 => {
+                    for _ in 0..rng.u32(..300) {
+                        let block = rng.u64(..END);
+                        match harness.apply(FIRST, build_write(block..block + 1, round)) {
+                            Ok(()) => seeds[block as usize] = round,
+                            Err(StorageError::NoSpace) => assert!(has_had_snapshot),
+                            Err(error) => assert_eq!(error, StorageError::Busy),
+                        }
+                    }
+                    let is_appended = count_extents(&mut harness, FIRST, 0..END) > old_count + 32;
+                    append_count.fetch_add((is_appended && snapshot.is_none()).into(), Relaxed);
+                }
+                4..6 => {
+                    harness.run_for(Duration::from_secs(rng.u64(..15)));
+                    let is_rewritten = count_extents(&mut harness, FIRST, 0..END) + 32 < old_count;
+                    rewrite_count.fetch_add(is_rewritten.into(), Relaxed);
+                }
+                6..8 => harness = harness.restart(|_| {}),
+                8 => harness.get_disk_mut().fail_next_writes(rng.u32(1..4)),
+                9 => harness.get_disk_mut().fail_next_syncs(1),
+                10 => {
+                    let cut = harness.get_progress(FIRST).unwrap().commit_index;
+                    snapshot = snapshot.is_none().then_some((cut, seeds));
+                    has_had_snapshot = true;
+                    let cuts = snapshot.map(|(cut, _)| cut);
+                    harness.set_layers(FIRST, Layers::new(cuts, RangeSet::new(), RangeSet::new()));
+                    harness.sync();
+                }
+                _ if rng.bool() => harness.get_disk_mut().fill_file_system(),
+                _ => harness.get_disk_mut().set_capacity(1 << 40),
+            }
+            // The reads find fragmented chunks, and the next round starts within their rewriting.
+            assert_seeds(&mut harness, LIVE_CUT, &seeds);
+            snapshot.iter().for_each(|(cut, seeds)| assert_seeds(&mut harness, *cut, seeds));
+            (0..rng.u32(..6)).for_each(|_| harness.run_step());
+            assert_eq!(harness.damaged, []);
+        }
+        let mut harness = harness.restart(|disk| disk.set_capacity(1 << 40));
+        harness.checkpoint();
+        assert_clean(&mut harness);
+        assert_seeds(&mut harness, LIVE_CUT, &seeds);
+    });
+    let counts = [append_count, rewrite_count].map(AtomicU64::into_inner);
+    assert!(counts.iter().all(|count| *count >= 10), "appends and rewrites: {counts:?}");
 }

@@ -51,8 +51,12 @@ A check needs an order of the two volumes, or else a leftover of a deleted volum
 | Order | Outcome |
 |---|---|
 | The store's revision | An unnoticed restore repeats it |
-| A create records its predecessors' ids | Needs no clock. But the list is bounded, tombstones are pruned, and earlier releases recorded none, so some leftovers would block a name for good |
-| The time of the create, in seconds | Chosen. Between the two creates lie the failure of three hosts and a restore, so only a gross error inverts it. Two volumes that serve are refused in either order |
+| The time of the create, in seconds | The first choice. A clock that was ahead at the older create made the newer volume pass for a leftover, and the older opened although a host of the newer had answered. The same error let a real leftover block its successor. It now only adds refusals |
+| A create records its predecessors' ids | Chosen: a deletion is evidence that needs no clock. It costs a create one range read. The list is bounded, tombstones are pruned, and earlier releases recorded none, so the store decides about any other leftover, which blocks the name only during an outage |
+| Refuse the name beside every volume that is not known as deleted | Needs neither the store's decision nor a clock. But any old backup of one data directory would block a name until an operator deletes its replica |
+
+A repair without caches gives the name to the first volume that it hears of, which can be the older. The newer was then listed as a duplicate, and so ignored. It now refuses the name.
+A delete `--without-majority` of a duplicate had left no trace in the store, so it now flags that duplicate, or nothing would end the refusal.
 
 A round does not wait for a failed link. Nothing dials a host that shares no volume, so that state could have outlasted a partition by days: such links are now probed.
 

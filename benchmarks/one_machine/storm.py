@@ -135,8 +135,19 @@ class Storm:
         """Kill the store, then every node with writes in flight."""
         command = self.cluster.build_command("bench", *self.build_load_options(3600))
         self.cluster.run("dev", "store", "kill")
-        with run_server(self.cluster.directory / "interrupted.log", *command):
-            time.sleep(LOAD_SECONDS)
+        log_path = self.cluster.directory / "interrupted.log"
+        with (
+            run_server(log_path, *command),
+            print_duration("load, and kill every node"),
+        ):
+            # Opening the volumes can take longer than the first load has run.
+            first_path, path = self.log_paths
+            wait_until(
+                "the load has logged as many writes as the first one",
+                lambda: (
+                    path.exists() and path.stat().st_size >= first_path.stat().st_size
+                ),
+            )
             self.cluster.run("dev", "node", "kill", *self.nodes)
 
     def release_nodes_at_once(self) -> float:
@@ -198,6 +209,10 @@ class Storm:
 
     def verify_writes(self) -> None:
         reports = [self.cluster.run_bench("--verify", path) for path in self.log_paths]
+        for path, report in zip(self.log_paths, reports):
+            count = sum(volume["verified_count"] == 0 for volume in report["volumes"])
+            if count > 0:
+                raise BenchmarkError(f"{path.name} has no write of {count} volumes")
         print(f"verified blocks: {sum(report['verified_count'] for report in reports)}")
 
     def time_reports(self) -> None:

@@ -48,7 +48,10 @@ impl NameGroup<'_> {
     /// Whether `volume` has no majority, and was deleted without one or has lost its name.
     pub fn is_leftover(&self, volume: &SurveyedVolume) -> bool {
         let is_replaced_by = |it: &SurveyedVolume| it.is_serving() && !self.has_other_owner(it);
+        let mut configs =
+            self.volumes.iter().filter(|it| it.is_serving()).flat_map(|it| &it.config);
         !volume.is_serving()
+            && !configs.any(|it| self.survey.catalog.is_newer_duplicate(it, volume.location.volume))
             && (self.survey.catalog.is_leftover(&volume.report.name, volume.location.volume)
                 || self.is_superseded(volume)
                 || (!volume.is_silent() && self.volumes.iter().any(is_replaced_by)))

@@ -153,7 +153,7 @@ impl From<&VolumeConfig> for VolumeRecord {
 impl VolumeRecord {
     /// Returns the record of a volume that no host has reported. Its size is 0 until one does.
     pub(crate) fn from_location(location: VolumeLocation) -> Self {
-        let VolumeLocation { volume, nodes, host_generations, created_unix_time, tenant } =
+        let VolumeLocation { volume, nodes, host_generations, created_unix_time, tenant, .. } =
             location;
         Self {
             volume,
@@ -190,6 +190,12 @@ impl VolumeRecord {
         self.volume == volume || self.duplicates.iter().any(|it| it.volume == volume)
     }
 
+    /// Whether `volume` is this record's or one of its duplicates, and was deleted without a majority.
+    pub(crate) fn has_abandoned_volume(&self, volume: VolumeId) -> bool {
+        (self.volume == volume && self.is_abandoned)
+            || self.duplicates.iter().any(|it| it.volume == volume && it.is_abandoned)
+    }
+
     /// Returns the locations of this volume and its duplicates.
     pub(crate) fn list_locations(&self) -> impl Iterator<Item = VolumeLocation> {
         [self.get_location()].into_iter().chain(self.duplicates.iter().cloned())
@@ -198,7 +204,14 @@ impl VolumeRecord {
     pub fn get_location(&self) -> VolumeLocation {
         let (nodes, host_generations) = (self.nodes.clone(), self.host_generations.clone());
         let Self { volume, created_unix_time, tenant, .. } = *self;
-        VolumeLocation { volume, nodes, host_generations, created_unix_time, tenant }
+        VolumeLocation {
+            volume,
+            nodes,
+            host_generations,
+            created_unix_time,
+            tenant,
+            is_abandoned: false,
+        }
     }
 
     /// Whether the two have the same volume, size, hosts and owner of their name.
@@ -285,6 +298,9 @@ pub struct Intent {
     /// Why a drain's last pass failed. Only the reconciler would know that otherwise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_error: Option<String>,
+    /// The [`VolumeConfig::predecessors`] of a create that is placed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub predecessors: Vec<VolumeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

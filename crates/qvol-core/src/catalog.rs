@@ -75,6 +75,9 @@ pub struct VolumeLocation {
     /// See [`VolumeConfig::tenant`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<crate::TenantId>,
+    /// Of one of [`CatalogCopy::duplicates`]: it was deleted without a majority.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_abandoned: bool,
 }
 
 impl VolumeLocation {
@@ -86,6 +89,7 @@ impl VolumeLocation {
             host_generations: BTreeMap::new(),
             created_unix_time: 0,
             tenant: None,
+            is_abandoned: false,
         }
     }
 
@@ -231,6 +235,27 @@ impl CatalogCopy {
             || self.find_other_owner(name, volume).is_some()
     }
 
+    /// Whether `other`, which has the same name, may own it instead of the volume of `check`. Only a
+    /// deletion or a decision of the store excludes that, and a later creation time overrides the store.
+    pub(crate) fn is_rival(&self, check: &crate::NameCheck, other: &VolumeLocation) -> bool {
+        let mut duplicates = self.duplicates.get(&check.name).into_iter().flatten();
+        let is_newer = other.created_unix_time > check.created_unix_time;
+        other.volume != check.volume
+            && !check.predecessors.contains(&other.volume)
+            && !self.abandoned_volumes.contains_key(&other.volume)
+            && duplicates.all(|it| it.volume != other.volume || (is_newer && !it.is_abandoned))
+    }
+
+    /// Whether `other` is listed as a duplicate although it is newer than `config`'s volume. A repair
+    /// gives a name to the first volume that it hears of.
+    pub fn is_newer_duplicate(&self, config: &VolumeConfig, other: VolumeId) -> bool {
+        self.duplicates.get(&config.name).into_iter().flatten().any(|it| {
+            it.volume == other
+                && it.created_unix_time > config.created_unix_time
+                && self.is_rival(&config.into(), it)
+        })
+    }
+
     /// Whether `other`, which has the same name and is not known to be deleted, keeps the plain name
     /// from `config`'s volume even while it has no majority. `stored_owner` is the volume that a
     /// current store lists, and `other_source` the `recovered_from` of `other`.
@@ -248,6 +273,6 @@ impl CatalogCopy {
         config.name_owner.as_ref().is_some_and(|owner| owner.volume == other)
             || (other != config.volume
                 && config.recovered_from != Some(other)
-                && (owner == Some(other) || is_recovery))
+                && (owner == Some(other) || is_recovery || self.is_newer_duplicate(config, other)))
     }
 }

@@ -74,6 +74,7 @@ impl Pair {
                     let CatalogCopy { volumes, duplicates, abandoned_volumes, .. } = &page.catalog;
                     let counts = [volumes.len(), duplicates.len(), abandoned_volumes.len()];
                     assert!(counts.iter().all(|it| *it <= MAX_PAGE_NAME_COUNT), "{counts:?}");
+                    assert!(message.estimate_bytes() < MAX_MESSAGE_BYTES);
                     self.sent_volume_count += volumes.len();
                 }
                 for _ in 0..[0, 2].get(self.rng.usize(..10)).copied().unwrap_or(1) {

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Flags the record of `name`, or writes a flagged one from `location`, and ends a create or delete of
-/// that volume that waits. The record of another volume stays as it is.
+/// that volume that waits. In the record of another volume, it flags the duplicate.
 pub(super) async fn abandon_volume(
     context: &Rc<Context>,
     name: &str,
@@ -39,9 +39,11 @@ pub(super) async fn abandon_volume(
         writes.push((create_key, None));
     }
     let record = entry.as_ref().and_then(decode);
-    let record = record.unwrap_or(VolumeRecord::from_location(location));
-    if record.volume == volume && !record.is_abandoned {
-        writes.push((key.clone(), Some(encode(&VolumeRecord { is_abandoned: true, ..record }))));
+    let mut record = record.unwrap_or(VolumeRecord::from_location(location));
+    if record.has_volume(volume) && !record.has_abandoned_volume(volume) {
+        record.is_abandoned |= record.volume == volume;
+        record.duplicates.iter_mut().for_each(|it| it.is_abandoned |= it.volume == volume);
+        writes.push((key.clone(), Some(encode(&record))));
     }
     if writes.is_empty() {
         return Ok(());

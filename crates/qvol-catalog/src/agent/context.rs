@@ -62,6 +62,6 @@ impl Context {
     pub fn build_intent(&self, action: Action) -> Intent {
         let history = Some(self.syncer.state.borrow().history);
         let (id, unix_time) = (self.io.generate_id(), self.io.get_time().as_secs());
-        Intent { id, unix_time, action, history, last_error: None }
+        Intent { id, unix_time, action, history, last_error: None, predecessors: Vec::new() }
     }
 }

@@ -2,10 +2,10 @@
 
 use std::{rc::Rc, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use qvol_core::{
-    CallError, HostCall, Member, NodeId, Reply, VolumeCall, VolumeConfig, VolumeId, VolumeLocation,
-    flow::Backoff,
+    CallError, HostCall, MAX_PREDECESSOR_COUNT, Member, NodeId, Reply, VolumeCall, VolumeConfig,
+    VolumeId, VolumeLocation, flow::Backoff,
 };
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     surveyed_hosts::{check_surveyed_hosts, may_store_lack_names},
     volume::{finish_intent, is_deleted_or_abandoned},
 };
-use crate::{Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
+use crate::{Entry, Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
 
 pub(super) fn build_exists_error(name: &str) -> IntentError {
     IntentError::AlreadyExists(format!(
@@ -125,12 +125,16 @@ pub(super) async fn place_volume(
 
     let (first, last) = intent.get_volume_range(&spec.name).into_inner();
     let volume = VolumeId(context.io.rng.borrow_mut().u64(first.0..=last.0));
-    let members = create_pending_replicas(context, spec, volume).await?;
+    let creation = create_pending_replicas(context, spec, volume);
+    let (members, predecessors) = join(creation, read_predecessors(context, &spec.name)).await;
+    let members = members?;
     let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
+    let predecessors =
+        predecessors.inspect_err(|_| discard_pending_replicas(context, volume, nodes.clone()))?;
     let action = Action::Create { spec: spec.clone(), placement: Some((volume, members)) };
     // This becomes the volume's creation time. A restored intent is placed again, as a newer volume.
     let unix_time = intent.unix_time.max(context.io.get_time().as_secs());
-    let placed = Intent { action, unix_time, ..intent.clone() };
+    let placed = Intent { action, unix_time, predecessors, ..intent.clone() };
     let mut backoff = Backoff::default();
     let mut may_have_landed = false;
     while context.syncer.state.borrow().history == history {
@@ -163,6 +167,22 @@ pub(super) async fn place_volume(
         context.io.wait_for_retry(&mut backoff).await;
     }
     Err(StoreError::Conflict.into())
+}
+
+/// Returns the most recently deleted volumes whose name had the hash of `name`.
+async fn read_predecessors(context: &Context, name: &str) -> Result<Vec<VolumeId>, StoreError> {
+    const PAGE_SIZE: usize = 1000;
+    let mut prefix = get_tombstone_key(*get_name_range(name).start());
+    // Each hexadecimal digit after the hash has 4 bits.
+    prefix.truncate(prefix.len() - VolumeId::NAME_HASH_SHIFT as usize / 4);
+    let mut deletions = Vec::new();
+    let collect_deletion = |entry: Entry| {
+        let volume = entry.key[DELETED_PREFIX.len()..].parse::<VolumeId>().ok();
+        deletions.extend(volume.filter(|_| is_deletion(&entry)).map(|it| (entry.revision, it)));
+    };
+    context.io.list_entries(&prefix, PAGE_SIZE, collect_deletion).await?;
+    deletions.sort_unstable();
+    Ok(deletions.iter().rev().take(MAX_PREDECESSOR_COUNT).map(|(_, volume)| *volume).collect())
 }
 
 pub(super) async fn create_pending_replicas(
@@ -295,6 +315,7 @@ pub(super) async fn activate_volume(
     }
     let mut config = build_first_config(spec, spec.name.clone(), volume, members);
     config.created_unix_time = intent.unix_time;
+    config.predecessors = intent.predecessors.clone();
     let missing_count = activate_replicas(context, &config).await;
     let location = VolumeLocation::from(&config);
     let record = match context.io.call_volume(&location, VolumeCall::GetStatus).await {

@@ -229,5 +229,8 @@ fn plan_record(
     }
     volumes.remove(&record.volume);
     record.duplicates = volumes.into_values().take(MAX_DUPLICATE_COUNT).collect();
+    for duplicate in &mut record.duplicates {
+        duplicate.is_abandoned = stored.is_some_and(|it| it.has_abandoned_volume(duplicate.volume));
+    }
     Some(record)
 }

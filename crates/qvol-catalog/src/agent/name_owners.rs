@@ -31,7 +31,7 @@ pub(super) async fn update_name_owners(
             let command = Command {
                 id: CommandId(context.io.generate_id()),
                 expected_version: config.version,
-                action: CommandAction::SetNameOwner(owner),
+                action: CommandAction::SetNameOwner(owner.map(Box::new)),
             };
             _ = send_command(context, &config.into(), command, COMMAND_TIMEOUT).await;
         }

@@ -59,6 +59,8 @@ pub struct Host {
     pub feature_level: u32,
     /// That of the host's certificate, from its next start on.
     pub generation: u32,
+    /// How far the agent's clock is ahead. Set it while the host is stopped.
+    pub clock_offset: Duration,
     process: Option<Process>,
     /// The disk of a stopped host.
     pub disk: (MemoryStorage, CatalogCopy),
@@ -151,7 +153,11 @@ impl Cluster {
             catalog,
             evidence: Default::default(),
         };
-        let agent = Agent::new(get_node_id(index), self.rng.u64(..), self.now);
+        let agent = Agent::new(
+            get_node_id(index),
+            self.rng.u64(..),
+            self.now + self.hosts[index].clock_offset,
+        );
         let host = &mut self.hosts[index];
         host.process = Some(Process {
             node: Node::new(options, storage).unwrap(),
@@ -193,9 +199,10 @@ impl Cluster {
     }
 
     fn get_process(&mut self, index: usize) -> &mut Process {
+        let clock_offset = self.hosts[index].clock_offset;
         let process = self.hosts[index].process.as_mut().expect("the host is running");
         process.node.set_time(self.now - process.start_time);
-        process.agent.set_time(self.now);
+        process.agent.set_time(self.now + clock_offset);
         process
     }
 
@@ -283,7 +290,7 @@ impl Cluster {
             let process = host.process.as_ref()?;
             Some(
                 (process.start_time + process.node.get_deadline())
-                    .min(process.agent.get_deadline()),
+                    .min(process.agent.get_deadline().saturating_sub(host.clock_offset)),
             )
         };
         let deadlines: Vec<_> = self.hosts.iter().map(get_deadline).collect();

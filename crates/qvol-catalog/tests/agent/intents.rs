@@ -319,7 +319,14 @@ fn clone_whose_image_no_host_has_is_refused_also_as_a_recorded_intent() {
     assert_error(create(small_spec), IntentError::Invalid, "cannot be smaller");
 
     let action = records::Action::Create { spec, placement: None };
-    let intent = records::Intent { id: 1, unix_time: 0, action, history: None, last_error: None };
+    let intent = records::Intent {
+        id: 1,
+        unix_time: 0,
+        action,
+        history: None,
+        last_error: None,
+        predecessors: Vec::new(),
+    };
     cluster.write_store(vec![(intent.get_key(), Some(serde_json::to_string(&intent).unwrap()))]);
     cluster.wait_until("the intent is removed", |cluster| cluster.list_intents().is_empty());
     assert!(cluster.list_volumes().is_empty());

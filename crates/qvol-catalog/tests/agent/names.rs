@@ -267,7 +267,10 @@ fn abandoned_volume_that_serves_again_is_drained_and_its_deletion_frees_the_name
 
 /// The store and every running host's cache lose the name while its hosts are down.
 fn lose_name() -> (Cluster, VolumeId) {
-    let mut cluster = Cluster::new(7);
+    lose_name_in(Cluster::new(7))
+}
+
+fn lose_name_in(mut cluster: Cluster) -> (Cluster, VolumeId) {
     cluster.run_for(CONVERGENCE_TIME);
     cluster.kill_hosts([0, 4, 5, 6]);
     cluster.run_for(CONVERGENCE_TIME);
@@ -281,7 +284,11 @@ fn lose_name() -> (Cluster, VolumeId) {
 
 /// Gives a lost name to a second volume, as an earlier release does, or a restore that nobody notices.
 pub fn reuse_lost_name() -> (Cluster, [VolumeId; 2]) {
-    let (mut cluster, old_volume) = lose_name();
+    reuse_lost_name_in(Cluster::new(7))
+}
+
+fn reuse_lost_name_in(cluster: Cluster) -> (Cluster, [VolumeId; 2]) {
+    let (mut cluster, old_volume) = lose_name_in(cluster);
     cluster.write_store(vec![(SURVEYED_KEY.into(), None)]);
     let new_volume = cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap().volume;
     cluster.run_for(from_secs(15));
@@ -337,6 +344,82 @@ fn returning_volume_refuses_its_lost_name_while_the_store_is_down() {
     cluster.store_fault = StoreFault::Down;
     cluster.start_hosts(OLD_HOSTS);
     assert!(cluster.resolve_name(1, "disk") != Ok(old_volume), "the older volume opens");
+    assert_name_is_refused(&mut cluster, 2);
+}
+
+/// Returns a cluster in which the clock of the host that will create the older volume is a day ahead.
+fn start_cluster_with_wrong_clock() -> Cluster {
+    let mut cluster = Cluster::new(7);
+    cluster.kill_host(1);
+    cluster.hosts[1].clock_offset = from_secs(86_400);
+    cluster.start_host(1);
+    cluster
+}
+
+#[test]
+fn wrong_clock_does_not_make_the_newer_volume_a_leftover() {
+    for (witness, has_listing) in [(4, false), (0, true)] {
+        let (mut cluster, _) = reuse_lost_name_in(start_cluster_with_wrong_clock());
+        cluster.store_fault = StoreFault::Down;
+        cluster.kill_hosts(0..7);
+        if !has_listing {
+            cluster.clear_cached_volumes(witness);
+        }
+        cluster.start_hosts(OLD_HOSTS.into_iter().chain([witness]));
+        OLD_HOSTS.into_iter().for_each(|index| assert_name_is_refused(&mut cluster, index));
+    }
+}
+
+#[test]
+fn wrong_clock_does_not_let_a_deleted_volume_block_its_successor() {
+    let mut cluster = start_cluster_with_wrong_clock();
+    cluster.create_volume(1, "disk", &OLD_HOSTS).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.kill_host(3);
+    cluster.delete_volume(0, "disk", false).unwrap();
+    // The volume that host 3 holds is not the last one of its name.
+    cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap();
+    cluster.delete_volume(0, "disk", false).unwrap();
+    let volume = cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap().volume;
+    cluster.kill_hosts(0..3);
+    cluster.store_fault = StoreFault::Down;
+    cluster.start_host(3);
+    (3..7).for_each(|index| assert_eq!(cluster.resolve_name(index, "disk"), Ok(volume)));
+}
+
+#[test]
+fn repair_that_lists_the_newer_volume_as_the_duplicate_does_not_open_the_older() {
+    let (mut cluster, [old_volume, new_volume]) = reuse_lost_name();
+    cluster.kill_hosts(0..7);
+    (0..7).for_each(|index| cluster.clear_cached_volumes(index));
+    cluster.store = MemoryStore::default();
+    cluster.start_hosts(0..4);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    cluster.start_host(4);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    let record = cluster.list_volumes()["disk"].clone();
+    assert_eq!((record.volume, record.duplicates[0].volume), (old_volume, new_volume));
+    (0..5).for_each(|index| assert_name_is_refused(&mut cluster, index));
+    cluster.kill_host(4);
+    cluster.store_fault = StoreFault::Down;
+    (0..4).for_each(|index| assert_name_is_refused(&mut cluster, index));
+
+    cluster.store_fault = StoreFault::None;
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.abandon_volume(0, new_volume);
+    cluster.run_for(CONVERGENCE_TIME);
+    (0..4).for_each(|index| assert_eq!(cluster.resolve_name(index, "disk"), Ok(old_volume)));
+}
+
+/// The simulator's nodes know that they have no store.
+#[test]
+fn store_that_has_just_become_silent_delays_a_lookup_by_half_a_second() {
+    let (mut cluster, location) = start_cluster(5);
+    cluster.store_fault = StoreFault::Down;
+    let start_time = cluster.now;
+    assert_eq!(cluster.resolve_name(4, "disk"), Ok(location.volume));
+    let duration = cluster.now - start_time;
+    assert!((500..=700).contains(&duration.as_millis()), "{duration:?}");
 }
 
 #[test]

@@ -86,6 +86,8 @@ pub struct Broadcast {
     pub targets: Vec<SearchTarget>,
     /// The node that asks, which is the origin or a standalone frontend, and its checks.
     pub checks: Option<(NodeId, Vec<NameCheck>)>,
+    /// A handshake waits only for this, so even an overloaded host passes it on promptly.
+    pub is_urgent: bool,
 }
 
 /// A broadcast's encoding has no field names, which a [`HostInfo`] needs in order to grow.
@@ -244,8 +246,6 @@ pub(crate) struct BroadcastGraph {
     /// The last batch, and its receivers. Neighbors that replace them get it too.
     last_batch: Option<(BroadcastBatch, BTreeSet<NodeId>)>,
     scheduling_delay: Duration,
-    /// See [`crate::context::Context::is_in_restart_storm`].
-    pub is_in_restart_storm: bool,
 }
 
 impl BroadcastGraph {
@@ -267,23 +267,24 @@ impl BroadcastGraph {
         (FORWARD_INTERVAL + self.scheduling_delay * FORWARD_DELAY_FACTOR).min(MAX_FORWARD_INTERVAL)
     }
 
-    /// A handshake waits for each hop of a check. In a restart storm, it waits for an election anyway.
-    fn get_check_forward_interval(&self) -> Duration {
-        if self.is_in_restart_storm { self.get_forward_interval() } else { FORWARD_INTERVAL }
-    }
-
     /// Returns how long a host that is as busy as this one holds a check at most.
-    pub fn estimate_hop_time(&self) -> Duration {
-        self.get_check_forward_interval() + SLOW_TICK + self.scheduling_delay * HOP_DELAY_FACTOR
+    pub fn estimate_hop_time(&self, is_early: bool) -> Duration {
+        let interval = if is_early { self.get_forward_interval() } else { FORWARD_INTERVAL };
+        interval + SLOW_TICK + self.scheduling_delay * HOP_DELAY_FACTOR
     }
 
     /// Whether a broadcast that this node queued at `queued_at` has had the time to reach every host.
-    pub fn has_reached_all_hosts(&self, queued_at: Duration, now: Duration) -> bool {
+    pub fn has_reached_all_hosts(
+        &self,
+        queued_at: Duration,
+        hop_time: Duration,
+        now: Duration,
+    ) -> bool {
         let start =
             self.widened_at.unwrap_or_default().clamp(queued_at, queued_at + DUPLICATE_WINDOW);
         // A search for responsive neighbors may be under way. It ends once every host has been tried.
         let is_widening = self.silent_since.is_some() && now < queued_at + DUPLICATE_WINDOW;
-        !is_widening && now >= start + self.estimate_hop_time() * TYPICAL_HOP_COUNT
+        !is_widening && now >= start + hop_time * TYPICAL_HOP_COUNT
     }
 
     /// Whether the control link to `node` broke or could not be dialed, and has not come up since.
@@ -384,9 +385,8 @@ impl BroadcastGraph {
         if self.last_batch.take_if(|_| age > DUPLICATE_WINDOW).is_some() {
             (self.widening_count, self.silent_since) = (0, None);
         }
-        let has_check = self.queue.iter().any(|(broadcast, _)| broadcast.checks.is_some());
-        let interval =
-            if has_check { self.get_check_forward_interval() } else { self.get_forward_interval() };
+        let is_urgent = self.queue.iter().any(|(broadcast, _)| broadcast.is_urgent);
+        let interval = if is_urgent { FORWARD_INTERVAL } else { self.get_forward_interval() };
         if self.queue.is_empty() || age < interval {
             return None;
         }
@@ -450,8 +450,14 @@ mod tests {
         let (mut searches, mut graph) = (Searches::default(), BroadcastGraph::default());
         graph.set_scheduling_delay(scheduling_delay);
         for origin in (0..600).map(NodeId) {
-            let broadcast =
-                Broadcast { origin, token: 0, host: None, targets: Vec::new(), checks: None };
+            let broadcast = Broadcast {
+                origin,
+                token: 0,
+                host: None,
+                targets: Vec::new(),
+                checks: None,
+                is_urgent: false,
+            };
             graph.enqueue_broadcast(&broadcast.into(), 0);
         }
         let rounds = (0..20_000).step_by(50).map(from_millis).filter_map(|now| {
@@ -462,20 +468,28 @@ mod tests {
     }
 
     #[test]
-    fn starved_host_delays_a_check_only_in_a_restart_storm() {
-        for is_in_restart_storm in [false, true] {
-            let mut graph = BroadcastGraph { is_in_restart_storm, ..Default::default() };
+    fn starved_host_delays_a_check_only_if_it_is_early() {
+        for is_early in [false, true] {
+            let mut graph = BroadcastGraph::default();
             graph.set_scheduling_delay(from_millis(25));
             let is_forwarded = [(0, true), (100, false), (101, true)].map(|(token, has_check)| {
                 let (origin, targets) = (NodeId(1), Vec::new());
                 let checks = has_check.then_some((origin, Vec::new()));
                 graph.enqueue_broadcast(
-                    &Broadcast { origin, token, host: None, targets, checks }.into(),
+                    &Broadcast {
+                        origin,
+                        token,
+                        host: None,
+                        targets,
+                        checks,
+                        is_urgent: has_check && !is_early,
+                    }
+                    .into(),
                     0,
                 );
                 graph.take_batch(from_millis(token)).is_some()
             });
-            assert_eq!(is_forwarded, [true, false, !is_in_restart_storm]);
+            assert_eq!(is_forwarded, [true, false, !is_early]);
         }
     }
 

@@ -21,8 +21,14 @@ impl Gateway {
         match round {
             Some((host, targets)) if is_host => {
                 let token = context.allocate_token();
-                let broadcast =
-                    Arc::new(Broadcast { origin: context.id, token, host, targets, checks: None });
+                let broadcast = Arc::new(Broadcast {
+                    origin: context.id,
+                    token,
+                    host,
+                    targets,
+                    checks: None,
+                    is_urgent: false,
+                });
                 self.broadcast_graph.enqueue_broadcast(&broadcast, 0);
             }
             Some((_, targets)) => {

@@ -113,7 +113,7 @@ impl Gateway {
             Message::Broadcasts(batch) => self.handle_broadcasts(from, &batch),
             Message::StartSearch(targets) => self.start_frontend_search(from, &targets),
             Message::CheckNames { token, checks } => self.answer_name_checks(from, token, &checks),
-            Message::StartNameChecks(checks) => self.broadcast_checks_for(from, checks),
+            Message::StartNameChecks(checks) => self.broadcast_checks_for(from, checks, false),
             Message::FindName { name, token } => self.answer_name_query(from, name, token),
             Message::FindStoredName { name, token } => {
                 self.enqueue_store_query(NameQuery { from, name, token })

@@ -1,8 +1,11 @@
-//! Asks the hosts whether a name has a newer volume than the one that serves.
+//! Asks the hosts whether a name has another volume than the one that serves.
 //!
 //! The checks that wait together share one *round*. In a small cluster it goes to each host, and ends with
 //! the last answer. In a large one that would take a connection for each pair of hosts, so it is
 //! broadcast, only a host that knows another volume answers, and the round ends after a timeout.
+//!
+//! In a restart storm, a round is *early*: it starts before its volumes serve, so hosts may hold it
+//! as long as a search.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,8 +29,9 @@ const ANSWER_DELAY_FACTOR: u32 = 16;
 const REPEAT_INTERVAL: Duration = from_millis(150);
 /// A round that ended longer ago than this is repeated for a lookup that still needs it.
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
-/// In a restart storm, a broadcast round starts before its volumes serve.
-const STORM_RESULT_LIFETIME: Duration = Duration::from_secs(8);
+const EARLY_RESULT_LIFETIME: Duration = Duration::from_secs(8);
+/// An early round takes up to about 5 s, and the next must end before its result expires.
+const EARLY_RENEWAL_AGE: Duration = Duration::from_secs(3);
 /// A standalone frontend has this many connected hosts broadcast for it, and one other.
 const CONNECTED_HOST_COUNT: usize = 2;
 
@@ -42,6 +46,7 @@ pub(super) enum RoundState {
 #[derive(Clone, Debug, Default, Hash)]
 struct Round {
     checks: Vec<NameCheck>,
+    is_early: bool,
     /// When the round was first and last sent.
     sent_at: Option<(Duration, Duration)>,
     completed_at: Option<Duration>,
@@ -64,13 +69,21 @@ impl NameChecks {
     }
 
     /// Returns the token of the round that will carry `check`. A new round gets `unused_token`.
-    pub fn add_check(&mut self, check: NameCheck, unused_token: u64) -> u64 {
-        let open_round = self.rounds.last_key_value().filter(|(_, round)| {
+    pub fn add_check(&mut self, check: NameCheck, is_early: bool, unused_token: u64) -> u64 {
+        let open_round = self.rounds.iter().rfind(|(_, round)| round.is_early == is_early);
+        let open_round = open_round.filter(|(_, round)| {
             round.sent_at.is_none() && round.checks.len() < MAX_NAME_CHECK_COUNT
         });
         let token = open_round.map_or(unused_token, |(token, _)| *token);
-        self.rounds.entry(token).or_default().checks.push(check);
+        let round = self.rounds.entry(token).or_insert(Round { is_early, ..Round::default() });
+        round.checks.push(check);
         token
+    }
+
+    /// Whether a volume that does not serve yet needs another early round after that of `token`.
+    pub fn is_renewal_due(&self, token: u64, now: Duration) -> bool {
+        let completed_at = self.rounds.get(&token).and_then(|round| round.completed_at);
+        completed_at.is_some_and(|at| now >= at + EARLY_RENEWAL_AGE)
     }
 
     pub fn get_state(&self, token: u64) -> RoundState {
@@ -87,17 +100,20 @@ impl Gateway {
     pub(super) fn advance_name_checks(&mut self) {
         let (now, mut rounds) = (self.context.now, std::mem::take(&mut self.name_checks.rounds));
         let is_direct = !NameChecks::is_broadcast(&self.context);
-        let is_early = !is_direct && self.context.is_in_restart_storm();
-        let lifetime = if is_early { STORM_RESULT_LIFETIME } else { RESULT_LIFETIME };
-        rounds.retain(|_, round| round.completed_at.is_none_or(|at| now < at + lifetime));
-        let hop_time = self.broadcast_graph.estimate_hop_time();
-        let may_broadcast = self.name_checks.broadcast_at.is_none_or(|at| now >= at + hop_time);
+        rounds.retain(|_, round| {
+            let lifetime = if round.is_early { EARLY_RESULT_LIFETIME } else { RESULT_LIFETIME };
+            round.completed_at.is_none_or(|at| now < at + lifetime)
+        });
+        let broadcast_at = self.name_checks.broadcast_at;
         for (&token, round) in rounds.iter_mut().filter(|(_, it)| it.completed_at.is_none()) {
+            let hop_time = self.broadcast_graph.estimate_hop_time(round.is_early);
             let is_complete = match round.sent_at {
                 _ if is_direct => self.ask_each_host(token, round),
-                Some((_, last_at)) => self.broadcast_graph.has_reached_all_hosts(last_at, now),
-                None if may_broadcast => {
-                    self.broadcast_checks(&round.checks);
+                Some((_, last_at)) => {
+                    self.broadcast_graph.has_reached_all_hosts(last_at, hop_time, now)
+                }
+                None if broadcast_at.is_none_or(|at| now >= at + hop_time) => {
+                    self.broadcast_checks(round);
                     (round.sent_at, self.name_checks.broadcast_at) = (Some((now, now)), Some(now));
                     false
                 }
@@ -129,9 +145,9 @@ impl Gateway {
         (is_answered && hosts.len() >= round.max_host_count) || now >= first_at + timeout
     }
 
-    fn broadcast_checks(&mut self, checks: &[NameCheck]) {
+    fn broadcast_checks(&mut self, Round { checks, is_early, .. }: &Round) {
         if self.is_host() {
-            return self.broadcast_checks_for(self.context.id, checks.to_vec());
+            return self.broadcast_checks_for(self.context.id, checks.to_vec(), *is_early);
         }
         let context = &mut self.context;
         let connected = self.broadcast_graph.list_connected_hosts();
@@ -143,10 +159,22 @@ impl Gateway {
     }
 
     /// `asker` is this host, or a standalone frontend that is connected to it.
-    pub(super) fn broadcast_checks_for(&mut self, asker: NodeId, checks: Vec<NameCheck>) {
+    pub(super) fn broadcast_checks_for(
+        &mut self,
+        asker: NodeId,
+        checks: Vec<NameCheck>,
+        is_early: bool,
+    ) {
         let (origin, token) = (self.context.id, self.context.allocate_token());
         let checks = Some((asker, checks));
-        let broadcast = Broadcast { origin, token, host: None, targets: Vec::new(), checks };
+        let broadcast = Broadcast {
+            origin,
+            token,
+            host: None,
+            targets: Vec::new(),
+            checks,
+            is_urgent: !is_early,
+        };
         self.broadcast_graph.enqueue_broadcast(&Arc::new(broadcast), 0);
         self.advance_broadcasts();
     }
@@ -182,11 +210,9 @@ impl Gateway {
             let held = others.flat_map(|config| {
                 std::iter::once(VolumeLocation::from(&***config)).chain(config.name_owner.clone())
             });
-            let listed = catalog.volumes.get(&check.name).filter(|it| it.volume != check.volume);
-            let has_lost_name = || catalog.find_other_owner(&check.name, check.volume).is_some();
-            let listed = listed.filter(|it| check.may_predate(it) || has_lost_name()).cloned();
-            let found = held.filter(|it| check.may_predate(it)).chain(listed).filter(|it| {
-                !catalog.is_leftover(&check.name, it.volume)
+            let listed = catalog.list_locations(&check.name).filter(|it| it.volume != check.volume);
+            let found = held.chain(listed.cloned()).filter(|it| {
+                catalog.is_rival(check, it)
                     && self.context.routes.get(it.volume).is_none_or(|route| !route.is_deleted)
             });
             rivals.extend(found.map(|location| (check, location)));

@@ -18,8 +18,8 @@ use std::{
 
 use super::name_checks::{NameChecks, RoundState};
 use crate::{
-    Message, NameAnswer, NameKind, NodeId, OpenError, REPLICA_COUNT, SearchTarget, StoredName,
-    VolumeConfig, VolumeId, VolumeLocation, VolumeSelector,
+    Message, NameAnswer, NameCheck, NameKind, NodeId, OpenError, REPLICA_COUNT, SearchTarget,
+    StoredName, VolumeConfig, VolumeId, VolumeLocation, VolumeSelector,
     context::Context,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
@@ -111,6 +111,8 @@ pub(crate) struct Resolution {
     found: BTreeMap<VolumeId, VolumeLocation>,
     /// The serving volume whose name is being checked, and the token of that round.
     check: Option<(VolumeId, u64)>,
+    /// The early round before that of `check`, whose result serves until it expires.
+    previous_round: Option<u64>,
     /// Each checked volume, with another that a host has named as a possible owner.
     rivals: BTreeSet<(VolumeId, VolumeId)>,
     /// The volume that has passed the check for the handshakes that are resolved again.
@@ -273,18 +275,22 @@ impl Resolution {
         // A broadcast then takes seconds, which can pass while the volume elects its controller.
         if context.is_in_restart_storm()
             && self.selector.id.is_none()
-            && self.check.is_none()
+            && serving.is_empty()
+            && context.directory.get_own_host().is_some()
             && NameChecks::is_broadcast(context)
-            && let Some(config) =
-                candidates.keys().find_map(|it| context.routes.get(*it)?.config.clone())
+            && let Some(&volume) = candidates.keys().next()
         {
-            self.check_name(context, &config, checks);
+            // Without the config's details, the hosts name more rivals, and `has_other_owner` filters them.
+            let name = self.selector.name.clone();
+            let check = NameCheck { name, volume, created_unix_time: 0, predecessors: Vec::new() };
+            self.check_name(context, check, true, checks);
         }
         if let [config] = &serving[..]
             && !self.has_other_owner(context, config, candidates.keys())
         {
             let is_complete = self.selector.id.is_some()
-                || (self.check_name(context, config, checks) && !self.lookup.is_awaiting_host(now));
+                || (self.check_name(context, (&**config).into(), false, checks)
+                    && !self.lookup.is_awaiting_host(now));
             if is_complete {
                 return Some(Ok(config.clone()));
             }
@@ -297,26 +303,29 @@ impl Resolution {
         None
     }
 
-    /// Asks the store and the hosts for another owner of the serving `config`'s name. Returns whether
+    /// Asks the store and the hosts for another owner of the name of `check`. Returns whether
     /// they have answered, or count as unreachable.
     fn check_name(
         &mut self,
         context: &mut Context,
-        config: &VolumeConfig,
+        check: NameCheck,
+        is_early: bool,
         checks: &mut NameChecks,
     ) -> bool {
-        let volume = Some(config.volume);
+        let volume = Some(check.volume);
         let kinds = [NameKind::Generated, NameKind::Recovered];
         if self.checked_volume == volume
-            || kinds.iter().any(|it| it.parse_id(&config.name) == volume)
+            || kinds.iter().any(|it| it.parse_id(&check.name) == volume)
         {
             return true;
         }
-        let token = self.check.filter(|(checked, _)| *checked == config.volume).map(|it| it.1);
+        let token = self.check.filter(|(checked, _)| *checked == check.volume).map(|it| it.1);
         let state = token.map_or(RoundState::Expired, |token| checks.get_state(token));
-        if state == RoundState::Expired {
-            let token = checks.add_check(config.into(), context.allocate_token());
-            self.check = Some((config.volume, token));
+        let is_renewal = is_early && token.is_some_and(|it| checks.is_renewal_due(it, context.now));
+        if state == RoundState::Expired || is_renewal {
+            self.previous_round = token;
+            self.check =
+                Some((check.volume, checks.add_check(check, is_early, context.allocate_token())));
             // An answer from before the volume served may be hours old.
             let is_old = |(_, at): &mut (_, Duration)| context.now > *at + STORE_ANSWER_LIFETIME;
             if let Some((stored, _)) = self.lookup.stored.take_if(is_old) {
@@ -329,7 +338,9 @@ impl Resolution {
         if self.lookup.stored.is_none() {
             self.ask_store(context);
         }
-        state == RoundState::Complete && !self.lookup.is_awaiting_store(context.now)
+        let previous_state = self.previous_round.map(|token| checks.get_state(token));
+        (state == RoundState::Complete || previous_state == Some(RoundState::Complete))
+            && !self.lookup.is_awaiting_store(context.now)
     }
 
     /// Whether one of `candidates`, which has no majority, owns the name of the serving `config`.
@@ -344,13 +355,15 @@ impl Resolution {
         candidates.any(|&other| {
             let source =
                 context.routes.get(other).and_then(|it| it.config.as_ref()?.recovered_from);
-            // Between volumes of unknown order, the store decides.
-            let is_newer = (self.found.get(&other))
-                .is_some_and(|it| it.created_unix_time > config.created_unix_time);
+            // The store decides, but a restore may have made it forget a newer volume.
+            let is_owner = |it: &VolumeLocation| {
+                catalog.is_rival(&config.into(), it)
+                    && (it.created_unix_time > config.created_unix_time
+                        || stored_owner != Some(config.volume))
+            };
             let is_found_owner = self.rivals.contains(&(config.volume, other))
-                && (is_newer || stored_owner != Some(config.volume))
                 && config.recovered_from != Some(other)
-                && !catalog.is_leftover(&config.name, other);
+                && self.found.get(&other).is_some_and(is_owner);
             is_found_owner || catalog.is_name_owned_by(config, stored_owner, other, source)
         })
     }

@@ -72,7 +72,6 @@ impl Gateway {
         self.lookups.is_dirty = true;
         self.recheck_handshakes();
         self.broadcast_graph.set_scheduling_delay(delay.estimate_delay(is_overloaded));
-        self.broadcast_graph.is_in_restart_storm = self.context.is_in_restart_storm();
         self.advance_broadcasts();
         self.probe_failed_links();
         self.advance_calls(None);

@@ -38,7 +38,7 @@ pub enum CommandAction {
     Unfence(Vec<ClientId>),
     SetLimits(LimitsChange),
     /// Sets [`VolumeConfig::name_owner`].
-    SetNameOwner(Option<crate::VolumeLocation>),
+    SetNameOwner(Option<Box<crate::VolumeLocation>>),
     /// Raises [`VolumeConfig::feature_level`], before the first use of a feature of that level.
     RaiseFeatureLevel(u32),
     /// The snapshot's id is the command's. It holds every write that was acknowledged before the call.

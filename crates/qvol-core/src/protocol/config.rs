@@ -145,10 +145,14 @@ pub struct VolumeConfig {
     pub is_deleted: bool,
     /// The volume that `qvol volume recover` made this one from.
     pub recovered_from: Option<VolumeId>,
-    /// Seconds since 1970 on the creating host's clock, or 0 for a volume from before 0.3.0. It orders
-    /// volumes of one name that no store has ordered.
+    /// Seconds since 1970 on the creating host's clock, or 0 for a volume from before 0.3.0. A later time
+    /// of another volume of this name refuses the plain name. An earlier one is no evidence.
     #[serde(default)]
     pub created_unix_time: u64,
+    /// Volumes of this name that were deleted before this one was created, at most
+    /// [`crate::MAX_PREDECESSOR_COUNT`]. Their leftovers do not block the plain name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub predecessors: Vec<VolumeId>,
     /// Another volume that has been given `name`. While this is set, the plain name does not open this one.
     #[serde(default)]
     pub name_owner: Option<crate::VolumeLocation>,

@@ -11,6 +11,8 @@ use crate::{
 
 /// The most [`NameCheck`]s in one message or broadcast.
 pub const MAX_NAME_CHECK_COUNT: usize = 256;
+/// See [`VolumeConfig::predecessors`].
+pub const MAX_PREDECESSOR_COUNT: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -70,20 +72,15 @@ pub struct NameCheck {
     pub volume: VolumeId,
     /// See [`VolumeConfig::created_unix_time`].
     pub created_unix_time: u64,
-}
-
-impl NameCheck {
-    /// Whether `other` is another volume that is newer, or of unknown order. An older one is a leftover.
-    pub(crate) fn may_predate(&self, other: &VolumeLocation) -> bool {
-        other.volume != self.volume
-            && (self.created_unix_time < other.created_unix_time || self.created_unix_time == 0)
-    }
+    /// See [`VolumeConfig::predecessors`].
+    pub predecessors: Vec<VolumeId>,
 }
 
 impl From<&VolumeConfig> for NameCheck {
     fn from(config: &VolumeConfig) -> Self {
         let VolumeConfig { volume, created_unix_time, .. } = *config;
-        Self { name: config.name.clone(), volume, created_unix_time }
+        let (name, predecessors) = (config.name.clone(), config.predecessors.clone());
+        Self { name, volume, created_unix_time, predecessors }
     }
 }
 

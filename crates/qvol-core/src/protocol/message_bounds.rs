@@ -25,7 +25,10 @@ impl Message {
             }
             Self::CheckNames { checks, .. } | Self::StartNameChecks(checks) => {
                 return checks.len() <= crate::MAX_NAME_CHECK_COUNT
-                    && checks.iter().all(|check| check.name.len() <= crate::MAX_NAME_LENGTH);
+                    && checks.iter().all(|check| {
+                        check.name.len() <= crate::MAX_NAME_LENGTH
+                            && check.predecessors.len() <= crate::MAX_PREDECESSOR_COUNT
+                    });
             }
             Self::WitnessReport(report) => {
                 report.stamps.iter().map(|it| it.stamp.boot_number).fold(0, u64::max)

@@ -125,6 +125,11 @@ impl World {
             config.image = volume.image.clone();
             config.limits = self.options.limits;
             config.created_unix_time = 1 + self.volumes.len() as u64;
+            let namesakes = self.volumes.iter().rev().filter(|it| it.name == volume.name);
+            config.predecessors = (namesakes.map(|it| it.id))
+                .filter(|id| self.ledger.get_committed_config(*id).is_some_and(|it| it.is_deleted))
+                .take(qvol_core::MAX_PREDECESSOR_COUNT)
+                .collect();
             inject_fault(self);
             for host in hosts {
                 let call = HostCall::ActivateVolume(Box::new(config.clone()));

@@ -280,8 +280,12 @@ fn hosts_ignore_a_tenants_messages_about_other_volumes() {
     let mut round_count = 0;
     wait_until("its own volume has the session", || {
         for node in &ALL_NODES[..3] {
-            let check =
-                NameCheck { name: "secret".into(), volume: VolumeId(1), created_unix_time: 0 };
+            let check = NameCheck {
+                name: "secret".into(),
+                volume: VolumeId(1),
+                created_unix_time: 0,
+                predecessors: Vec::new(),
+            };
             for message in [
                 build_report(&secret),
                 Message::TakeOver(forged.clone()),

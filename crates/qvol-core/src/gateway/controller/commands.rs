@@ -113,7 +113,7 @@ fn apply_action(
             return Ok(Some(format!("set the limits: {}", draft.limits)));
         }
         CommandAction::SetNameOwner(owner) => {
-            draft.name_owner = owner.clone();
+            draft.name_owner = owner.as_deref().cloned();
             return Ok(Some(match owner {
                 Some(owner) => format!("lost its plain name to volume {}", owner.volume),
                 None => "regained its plain name".to_owned(),

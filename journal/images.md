@@ -34,6 +34,14 @@ No host sent more than two copies. Those are the scenarios in `snapshots/images.
 
 The default throttle starts at 16 MiB/s and grows by a quarter every 100 ms, which explains the first run. The second row is probably limited by the four cores.
 
+Another volume on the parent's hosts ran `qvol bench --rate 500 --read-percent 50`, alternately alone and during a publication of 256 MiB, which took 8 to 13 s.
+Five nodes shared four cores and one disk, at a load of about 80. The cause of the second run's tail is unknown.
+
+| Milliseconds | Read p50 | Read p99 | Write p99 |
+|---|---|---|---|
+| Alone | 0.36, 0.34, 0.35 | 3.7, 4.5, 6.6 | 20, 31, 13 |
+| During the publication | 0.55, 0.61, 0.62 | 5.8, 371, 6.4 | 17, 431, 31 |
+
 ## What failed
 
 - Resyncs were admitted before images in each poll, and both wait for the same throttle. A rebuild could therefore take all of it. They now alternate.

@@ -100,6 +100,8 @@ the [manual](../README.md#documentation) describes the present.
 ## CPU and memory
 
 - [A thread for the gateway and for each shard](threads.md)
+- [One thread for both, under light load](shared-thread.md)
+- [Using more cores for one host's guests](io-threads.md)
 - [CPU and latency of the data path, outside the storage engine](data-path.md)
 - [The controller's CPU](controller-cpu.md)
 - [Reads, partial writes and a node's memory](read-path.md)

@@ -1,0 +1,59 @@
+# Using more cores for one host's guests
+
+## Problem
+
+The gateway's thread capped a host at 56,000 to 65,000 writes a second, or 450 to 550 MiB/s. With four disks, the busiest shard was then under a quarter busy.
+The targets are 100,000 writes a second and 1 GB/s for one host's guests, and 3.2 times the writes of one disk from four.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Several gateways, each with some volumes | Not built. It alone scales without limit. But lookups, calls, witnesses, status, the memory budget and the planned restart all assume one owner, and each gateway adds ticks and links |
+| Further gateways as frontends with an id of their own, as in `qvol attach` | Not built. Status would name controllers that are no hosts, and the local shards would be reached through TLS |
+| Threads that own the sockets | Not built. Every write would have two more wake-ups, also under light load |
+| **Tasks that borrow a link's send key, only while the loop is saturated** | Kept. The wire, the protocol and the simulator do not change |
+
+## Results
+
+`benchmarks/cpu` on an idle 32-core EPYC VM: three nodes with four disks each on tmpfs, and 8 guests on one host. Cells are medians (ranges) of three
+alternating runs of 1.5 s. CPU is µs for each request. Only rows of one table are comparable.
+
+| | 4 KiB writes, k/s | Gateway; I/O threads | 1 MiB writes a second | Gateway; I/O threads |
+|---|---|---|---|---|
+| No I/O threads | 65.5 (49.3 to 65.5) | 15.3; 0 | 547 (547 to 590) | 1,825; 0 |
+| Send tasks on Rayon's pool (ef84b6b3) | 77.8 (76.8 to 85.1) | 12.5; 11.7 | 1,085 (1,074 to 1,169) | 792; 1,754 |
+| **On a pool that wakes one thread for all tasks** | 89.1 (77.5 to 89.6) | 11.0; 9.0 | 1,273 (1,255 to 1,323) | 670; 1,552 |
+
+A wake-up costs about as much as a task of small writes. Rayon woke a thread for each task, and its idle threads spin. Now the loop wakes at most one,
+which wakes the shards, and another I/O thread only if 192 KiB wait for each. Reads stay at 131,000 to 148,000 a second, since they use the local replica.
+
+| Other loads | No I/O threads | With them |
+|---|---|---|
+| One disk, one host's 4 KiB writes: k/s; CPU of all nodes | 61.3 (48.7 to 64.4); 66 | 69.5 (67.6 to 69.5); 73 |
+| One disk, one host's 1 MiB writes | 573 (545 to 611); 6,021 | 628 (568 to 636); 6,503 |
+| 24 guests on three hosts, one disk each | 73.7 (67.3 to 85.3); 107 | 70.6 (68.3 to 82.9); 115 |
+| The same, four disks each | 129 (128 to 132); 100 | 158 (131 to 173); 109 |
+| Light guests' p99 beside 1 MiB writes, ms | 4.8, 4.0, 3.4 | 3.7, 3.2, 3.2 |
+| 32 spinning processes, on a disk: k/s; p99 in ms | 19.2 (18.8 to 22.1); 29 | 20.5 (18.5 to 21.5); 36 |
+
+So a saturated host pays up to a tenth more CPU, and gains nothing where its one shard is the limit.
+
+## What failed
+
+An earlier build, on Rayon's pool. Each row adds to the one above.
+
+| | Four disks: 4 KiB writes, k/s; CPU | One disk: the same | One disk: 1 MiB writes; CPU | One disk: reads, k/s; CPU |
+|---|---|---|---|---|
+| Send tasks | 66.5; 87 | 61.1; 85 | 596; 8,013 | 124; 17 |
+| Tasks that read and decrypt a link (d162509e) | 65.9; 89 | 63.6; 99 | 594; 10,300 | 124; 16 |
+| Tasks that send NBD replies | 63.7; 94 | 65.1; 96 | 578; 10,700 | 109; 24 |
+
+Read tasks took a quarter off the busiest shard for large writes, and the rate did not follow. Why was not traced. Reply tasks did not relieve the gateway of
+small writes at all, and gained 11% of the reads only with four disks. Neither was timed on the later pool.
+
+## What remains
+
+One host reaches 89% of the target for small writes, and four disks give 2.2 times one. The gateway is still the limit: 46% of its time is the kernel's, which
+receives requests and wakes clients, 12% is copying, and about a fifth is the protocol. For 3.2 times, a write must cost the gateway no more than one copy costs a shard.
+It costs about 1.4 times that, so the last target probably needs several gateways. A 10 Gb link ends at 140,000 writes a second.

@@ -179,11 +179,20 @@ impl Ring {
 
 impl Drop for Ring {
     fn drop(&mut self) {
+        // A long timer must not make the disk count as hung.
+        let timers = self.operations.iter().filter(|(_, it)| it.timeout.is_some());
+        for key in Vec::from_iter(timers.map(|(key, _)| key)) {
+            let entry = opcode::TimeoutRemove::new(key as u64).build().user_data(u64::MAX);
+            self.submit();
+            // SAFETY: The entry refers to no memory.
+            _ = unsafe { self.ring.submission().push(&entry) };
+        }
         // The kernel may still write to the operations' buffers.
-        loop {
-            match self.ring.submit_and_wait(self.operations.len()) {
-                Ok(_) if self.ring.completion().len() >= self.operations.len() => break,
-                Ok(_) => {}
+        while !self.operations.is_empty() {
+            match self.ring.submit_and_wait(1) {
+                Ok(_) => self.ring.completion().for_each(|entry| {
+                    self.operations.try_remove(entry.user_data() as usize);
+                }),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(_) => {
                     return std::mem::forget((

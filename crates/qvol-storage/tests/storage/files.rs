@@ -1,6 +1,6 @@
 //! The engine on real files.
 
-use std::{fs, iter, os::unix::fs::MetadataExt, path::Path, thread, time::Duration};
+use std::{fs, iter, os::unix::fs::MetadataExt, path::Path, sync::mpsc, thread, time::Duration};
 
 use qvol_core::{BlockContent, Storage, StorageError};
 use qvol_storage::{
@@ -172,4 +172,21 @@ fn only_an_existing_empty_directory_is_formatted_and_only_if_allowed() {
     fs::write(path.join("format"), "qvol data directory, format version 99\n").unwrap();
     let result = FileDisk::open(path, MAY_FORMAT);
     assert!(matches!(result, Err(OpenError::UnsupportedFormat { version: 99, .. })));
+}
+
+#[test]
+fn closing_does_not_wait_for_timers() {
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        let directory = create_directory();
+        let mut disk = wait_for_disk(directory.path(), MAY_FORMAT);
+        // The last timer is not submitted.
+        for tag in 0..3 {
+            disk.submit();
+            disk.start(tag, Request::Sleep { duration: Duration::from_secs(3600) });
+        }
+        drop(disk);
+        sender.send(()).unwrap();
+    });
+    receiver.recv_timeout(Duration::from_secs(120)).unwrap();
 }

@@ -82,14 +82,16 @@ def measure_move(system: Qvol, volume: Volume, delay_seconds: float) -> str:
         copied_mib = (system.count_resynced_bytes() - base_bytes) / MIB
         samples.append((time.monotonic(), copied_mib))
     cpu_seconds = read_cpu_seconds(system.server_pids) - start_cpu
-    end_time, end_mib = samples[-1]
+    gib_seconds = cpu_seconds / samples[-1][1] * 1024
+    # The copy may have ended before the last sample.
+    end_time, end_mib = samples[-2]
+    if end_mib == 0:
+        raise BenchmarkError("the move was too short to sample: raise --volume-mib")
     middle = [sample for sample in samples if sample[1] <= end_mib / 2][-1]
     mean, steady = (
         (end_mib - mib) / (end_time - at) for at, mib in (samples[0], middle)
     )
-    return (
-        f"MiB/s={mean:.0f} steady={steady:.0f} cpu={cpu_seconds / end_mib * 1024:.1f}"
-    )
+    return f"MiB/s={mean:.0f} steady={steady:.0f} cpu={gib_seconds:.1f}"
 
 
 def measure_run(system: Qvol, volumes: list[Volume], write_rate: int) -> str:

@@ -185,7 +185,9 @@ impl Throttle {
         let max_burst = self.get_quiet_p99().max(MIN_BURST * if has_guests { 1 } else { 3 });
         let (chunk_time, max_late_bytes) = match self.get_kind(now) {
             Some(ResyncKind::CatchUp) if has_guests => (CHUNK_TIME / 2, MAX_LATE_CHUNK_BYTES / 4),
-            _ => (CHUNK_TIME, MAX_LATE_CHUNK_BYTES),
+            Some(ResyncKind::CatchUp) | None => (CHUNK_TIME, MAX_LATE_CHUNK_BYTES),
+            // The isolation target has room for chunks that sustain the rate over a round trip of 4 ms.
+            Some(ResyncKind::Rebuild | ResyncKind::Move) => (CHUNK_TIME * 4, MAX_LATE_CHUNK_BYTES),
         };
         let budget = &mut self.budgets[direction as usize];
         budget.postpone(now.saturating_sub(max_burst));

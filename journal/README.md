@@ -117,6 +117,7 @@ the [manual](../README.md#documentation) describes the present.
 - [The planned restart](planned-restart.md)
 - [Rebalancing](rebalancing.md)
 - [The rate of a rebuild](rebuild-rate.md)
+- [The shard's CPU](shard-cpu.md)
 - [The local cluster: addresses, processes and readiness](local-cluster.md)
 
 ## Measurements

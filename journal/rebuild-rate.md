@@ -28,7 +28,7 @@ The cursor is saved every 20 ms, and not for each chunk.
 The second row misses the limit of 2. Until its first cut, the rate is above a slow link's, and the link's queue then holds all that is in flight.
 
 `resync_admission_protects_bystanders` requires 3 times the p99 without admission, and got 2.94 to 3.14. The smaller chunks alone give 3.2 to 3.4.
-It now gets about 6, mostly because the control, which has no limits, also keeps more chunks in flight.
+It now gets 5.8 to 7.2 on seeds 1 to 4, mostly because the control, which has no limits, also keeps more chunks in flight.
 
 ## The threshold
 
@@ -39,10 +39,25 @@ An unconditional floor of 128 MiB/s would exceed a link of 1 Gbit/s, and stall i
 
 | Simulated `lost-host`, 24 hosts, 500 writes a second each | Redundant after | Write p99 (quiet) |
 |---|---|---|
-| 10 Gbit/s, before; after | 18; 12 s | 0.8; 1.0 ms (0.6) |
-| 1 Gbit/s, before; after | 97; 46 s | 1.0; **4.7** ms (0.75) |
+| 10 Gbit/s, before; after | 18; 14.5 s | 0.8; 1.2 ms (0.6) |
+| 1 Gbit/s, before; after | 97; 47 s | 1.0; **3.7** ms (0.75) |
 
-These two rows had four chunks for each resync. On the slow link the floor misses the isolation target of 3.5 ms, and halves the time with two copies.
+On the slow link the floor misses the isolation target of 3.5 ms, and halves the time with two copies.
+
+## Real nodes
+
+`benchmarks/rebuild` with 704 MiB on tmpfs. Four nodes and fio shared four cores of a VM with a load of 75 to 155, so the quiet p99 was 2 to 15 ms.
+The figures are MiB/s in the second half of each move. The first idle move includes some of the throttle's rise.
+
+| | Idle, four moves in a row | 6,000 writes a second on each host |
+|---|---|---|
+| Before | 259, 334, 403, 380 | 20, 63, 171, 75 |
+| Four chunks in flight, and the isolation target | 364, 457, 452, 437 | 430, 188, 250, 175, 211, 52, 142 |
+| Also chunks of 1 ms of the rate for a learner, and not 0.25 ms | 394, 456, 516, 480 | 264, 254, 148 |
+
+Chunks in flight explain the idle gain, since no write is there to cut the rate. The two changes were not separated under load. In the last three runs the p99 was
+7.8, 7.1 and 13.3 ms, against targets of 12.7, 12.7 and 10.2. The loaded runs counted a last sample that may have come after the copy's end, which lowers their rates.
+An idle machine with a real disk has not been measured.
 
 ## Order
 

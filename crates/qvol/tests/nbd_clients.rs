@@ -6,6 +6,7 @@ use std::{fs, os::unix::fs::FileExt, path::Path, process::Command};
 
 use common::{
     TestCluster, WAIT_TIMEOUT, assert_contains, run_command, run_failing_command, run_qemu_io,
+    wait_until,
 };
 use serde_json::{Value, json};
 
@@ -149,6 +150,23 @@ fn block_status_never_reports_data_as_a_hole() {
         let data_bytes: u64 = data_ranges.iter().map(|range| range.end - range.start).sum();
         assert!(data_bytes < 64 * MIB, "{map}");
     }
+}
+
+#[test]
+fn qemu_img_maps_many_short_extents_and_the_long_ones_after_them() {
+    let cluster = start_cluster("16GiB", &[]);
+    let uri = cluster.get_uri("node1", "disk");
+    let short_ranges = (0..200).map(|index| (index * 8192, 4096));
+    let expected = Vec::from_iter(short_ranges.chain([(2 * MIB, 8 * MIB), (15 << 30, 4096)]));
+    let writes = Vec::from_iter(expected.iter().map(|(at, length)| format!("write {at} {length}")));
+    run_qemu_io(&uri, &Vec::from_iter(writes.iter().map(String::as_str)));
+    // A replica that lacks a write reports everything as data.
+    wait_until("the map is exact", || {
+        let map = run_json_tool(&["qemu-img", "map", "--output=json", &uri]);
+        let data = map.as_array().unwrap().iter().filter(|extent| extent["data"] == true);
+        data.map(|it| (it["start"].as_u64().unwrap(), it["length"].as_u64().unwrap()))
+            .eq(expected.iter().copied())
+    });
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod negotiation;
 mod requests;
 mod resets;
 mod restart;
+mod status_window;
 mod stream;
 mod turns;
 

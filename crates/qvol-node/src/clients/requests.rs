@@ -13,7 +13,10 @@ use qvol_nbd::{
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use super::budget::{Account, MAX_REGULAR_REQUEST_BYTES};
+use super::{
+    budget::{Account, MAX_REGULAR_REQUEST_BYTES},
+    status_window::StatusWindow,
+};
 
 /// Charged on top of a request's data, for its state here and in the protocol.
 pub const REQUEST_OVERHEAD_BYTES: usize = 1024;
@@ -106,6 +109,7 @@ pub struct Requests {
     /// The charges of the pending requests and of the one being received.
     charged_bytes: usize,
     liveness_check: LivenessCheck,
+    status_window: StatusWindow,
     /// For how long the connection has completed no request, while it has held more than a regular one,
     /// or its client has neither read nor sent what it holds.
     stalled_seconds: u32,
@@ -136,6 +140,7 @@ impl Requests {
             pending: Slab::new(),
             charged_bytes: partial_write_bytes.map_or(0, |it| it + REQUEST_OVERHEAD_BYTES),
             liveness_check: volume.map_or(LivenessCheck::Needless, |_| LivenessCheck::Due),
+            status_window: StatusWindow::default(),
             stalled_seconds: 0,
             paused_seconds: 0,
             has_client_progress: false,
@@ -289,7 +294,7 @@ impl Requests {
             Command::Write(data) => IoRequest::Write { offset, data },
             Command::Discard => IoRequest::Zero { offset, length },
             Command::BlockStatus => pending
-                .build_status_query(&self.session)
+                .build_status_query(&self.session, &self.status_window)
                 .expect("a block status is valid only with a context"),
             Command::AllocateZeroes => {
                 pending.unwritten_zero_bytes = length;
@@ -327,7 +332,8 @@ impl Requests {
             return Some(pending.take_zero_write());
         }
         if let Ok(reply) = &result
-            && let Some(query) = pending.put_status(reply, &self.session, output)
+            && let Some(query) =
+                pending.put_status(reply, &self.session, &mut self.status_window, output)
         {
             return Some(query);
         }
@@ -365,8 +371,11 @@ impl Requests {
 }
 
 impl PendingRequest {
-    fn build_status_query(&self, session: &Session) -> Option<IoRequest> {
-        let (offset, length) = (self.header.offset, u64::from(self.header.length));
+    fn build_status_query(&self, session: &Session, window: &StatusWindow) -> Option<IoRequest> {
+        let (offset, mut length) = (self.header.offset, u64::from(self.header.length));
+        if self.header.flags & wire::CMD_FLAG_REQ_ONE != 0 {
+            length = length.min(window.get_length());
+        }
         Some(match session.list_contexts().nth(self.context_index)? {
             Context::Allocation => IoRequest::Extents { offset, length },
             Context::Bitmap { key } => IoRequest::Changes { offset, length, base: SnapshotId(key) },
@@ -378,22 +387,25 @@ impl PendingRequest {
         &mut self,
         reply: &IoReply,
         session: &Session,
+        window: &mut StatusWindow,
         output: &mut Output,
     ) -> Option<IoRequest> {
         match reply {
             IoReply::Extents(extents) => {
+                window.record_extents(extents.iter().map(|it| it.length));
                 let extents =
                     extents.iter().map(|it| Extent { length: it.length, is_hole: it.is_zero });
                 session.put_extents(&self.header, extents, output);
             }
             IoReply::Changes(extents) => {
+                window.record_extents(extents.iter().map(|it| it.length));
                 let extents = extents.iter().map(|it| (it.length, it.is_changed));
                 session.put_dirty_extents(&self.header, self.context_index, extents, output);
             }
             IoReply::Written | IoReply::Data(_) => return None,
         }
         self.context_index += 1;
-        self.build_status_query(session)
+        self.build_status_query(session, window)
     }
 
     fn take_zero_write(&mut self) -> IoRequest {

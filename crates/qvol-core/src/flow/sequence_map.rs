@@ -62,6 +62,10 @@ impl<V> SequenceMap<V> {
         self.slots.iter().filter_map(|(key, value)| Some((*key, value.as_ref()?)))
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (u64, &mut V)> {
+        self.slots.iter_mut().filter_map(|(key, value)| Some((*key, value.as_mut()?)))
+    }
+
     /// Returns whether `key` is new. Otherwise its value is replaced.
     pub fn insert(&mut self, key: u64, value: V) -> bool {
         let is_new = match self.find_slot(key) {

@@ -112,6 +112,12 @@ impl Connections {
         self.grant.is_some()
     }
 
+    /// Whether no handshake or departure is under way, so that only a new config changes anything.
+    pub fn is_settled(&self) -> bool {
+        self.departures.is_empty()
+            && self.connections.values().all(|it| matches!(it.phase, Phase::Open(_)))
+    }
+
     pub fn is_displaced(&self) -> bool {
         self.connections.values().any(|it| match &it.phase {
             Phase::Open(Access::Refused(_)) => true,

@@ -8,11 +8,9 @@ mod pieces;
 mod queue;
 mod restart;
 mod session;
+mod windows;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 pub(crate) use self::failover::Suspicions;
 pub use self::restart::SavedFrontend;
@@ -30,7 +28,8 @@ pub(crate) struct Frontend {
     pub preferred_controller: Option<NodeId>,
     sessions: BTreeMap<VolumeId, Session>,
     connections: BTreeMap<ConnectionId, VolumeId>,
-    dirty: BTreeSet<VolumeId>,
+    /// The volumes whose session has [`Session::is_dirty`] set.
+    dirty: Vec<VolumeId>,
 }
 
 impl Frontend {
@@ -46,7 +45,7 @@ impl Frontend {
         let session = self.sessions.entry(volume).or_insert_with(|| Session::new(context, config));
         session.add_connection(context, id, identity, snapshot);
         self.connections.insert(id, volume);
-        self.dirty.insert(volume);
+        self.mark_dirty(volume);
     }
 
     /// Whether the connection's handshake has not been answered.
@@ -124,7 +123,9 @@ impl Frontend {
     /// Has the volume's session, if there is one, flushed in this poll.
     pub fn mark_dirty(&mut self, volume: VolumeId) -> Option<&mut Session> {
         let session = self.sessions.get_mut(&volume)?;
-        self.dirty.insert(volume);
+        if !mem::replace(&mut session.is_dirty, true) {
+            self.dirty.push(volume);
+        }
         Some(session)
     }
 
@@ -145,8 +146,10 @@ impl Frontend {
     }
 
     pub fn flush(&mut self, context: &mut Context) {
-        while let Some(volume) = self.dirty.pop_first() {
+        self.dirty.sort_unstable();
+        for volume in self.dirty.drain(..) {
             if let Some(session) = self.sessions.get_mut(&volume) {
+                session.is_dirty = false;
                 session.flush(context, self.preferred_controller);
             }
         }

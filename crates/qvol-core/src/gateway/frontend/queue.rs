@@ -6,18 +6,16 @@ use std::{
     time::Duration,
 };
 
-use super::pieces::{
-    PieceShare, ReadPiece, Request, WritePiece, check_range, split_read, split_write,
+use super::{
+    pieces::{PieceShare, ReadPiece, Request, WritePiece, check_range, split_read, split_write},
+    windows::{BusyBlocks, ReadLane, WINDOW_BYTES, WINDOW_COUNT},
 };
 use crate::{
-    BLOCK_BYTES, ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind,
-    SnapshotId, Weight, Write, context::Context, flow::Scheduler, is_overlapping,
-    protocol::session::WRITER_FLOW_BIT, timing::RETRANSMIT_INTERVAL,
+    ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind, SnapshotId, Write,
+    context::Context, flow::SequenceMap, is_overlapping, protocol::session::WRITER_FLOW_BIT,
+    timing::RETRANSMIT_INTERVAL,
 };
 
-/// In flight, for writes and for each [`ReadLane`]. Enough for a 10 Gb link at 3 ms.
-const WINDOW_BYTES: u64 = 4 << 20;
-const WINDOW_COUNT: usize = 256;
 /// Outlasts the next check of a dropped request, which shows whether it was dropped again.
 const DROP_TIMEOUT: Duration = RETRANSMIT_INTERVAL.saturating_mul(2);
 
@@ -64,48 +62,25 @@ struct DroppedRequests(BTreeMap<u64, Duration>);
 
 impl DroppedRequests {
     /// Forgets the requests that are answered or accepted, and returns whether any other remains.
-    fn retain_pending<Piece>(&mut self, now: Duration, in_flight: &BTreeMap<u64, Piece>) -> bool {
-        self.0.retain(|number, at| now < *at + DROP_TIMEOUT && in_flight.contains_key(number));
+    fn retain_pending<Piece>(&mut self, now: Duration, in_flight: &SequenceMap<Piece>) -> bool {
+        if !self.0.is_empty() {
+            self.0.retain(|number, at| now < *at + DROP_TIMEOUT && in_flight.contains_key(*number));
+        }
         !self.0.is_empty()
-    }
-}
-
-/// The reads of the guest and the writers, or those of all other clients.
-#[derive(Clone, Debug, Default, Hash)]
-struct ReadLane {
-    /// By flow, so that no client waits for another's backlog.
-    queued: Scheduler<u64, ReadPiece>,
-    in_flight_count: usize,
-    in_flight_bytes: u64,
-}
-
-impl ReadLane {
-    fn pop_startable(&mut self) -> Option<ReadPiece> {
-        let has_room = self.in_flight_count < WINDOW_COUNT && self.in_flight_bytes < WINDOW_BYTES;
-        Some(has_room.then(|| self.queued.pop())??.1)
-    }
-
-    fn record_start(&mut self, piece: &ReadPiece) {
-        self.in_flight_count += 1;
-        self.in_flight_bytes += piece.get_reply_bytes();
-    }
-
-    fn record_end(&mut self, piece: &ReadPiece) {
-        self.in_flight_count -= 1;
-        self.in_flight_bytes -= piece.get_reply_bytes();
     }
 }
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RequestQueue {
-    requests: BTreeMap<u64, Request>,
+    requests: SequenceMap<Request>,
     /// Indexed by [`ReadPiece::get_lane`].
     read_lanes: [ReadLane; 2],
     /// These pass a full window of reads, which can wait long for a rate limit.
     liveness_checks: VecDeque<ReadPiece>,
     queued_writes: VecDeque<WritePiece>,
-    reads: BTreeMap<u64, InFlight<ReadPiece>>,
-    writes: BTreeMap<u64, InFlight<WritePiece>>,
+    reads: SequenceMap<InFlight<ReadPiece>>,
+    writes: SequenceMap<InFlight<WritePiece>>,
+    busy_blocks: BusyBlocks,
     dropped_reads: DroppedRequests,
     dropped_writes: DroppedRequests,
     write_bytes: u64,
@@ -120,7 +95,7 @@ impl ReadPiece {
         usize::from(self.flow & WRITER_FLOW_BIT != 0)
     }
 
-    fn get_reply_bytes(&self) -> u64 {
+    pub fn get_reply_bytes(&self) -> u64 {
         if self.kind == ReadKind::Data { self.bytes.end - self.bytes.start } else { 0 }
     }
 
@@ -196,15 +171,9 @@ impl RequestQueue {
                 flow,
                 share,
             };
-            let cost = piece.get_reply_bytes() + BLOCK_BYTES;
             match piece.is_liveness_check() {
                 true => self.liveness_checks.push_back(piece),
-                false => self.read_lanes[piece.get_lane()].queued.push(
-                    flow,
-                    Weight::default(),
-                    cost,
-                    piece,
-                ),
+                false => self.read_lanes[piece.get_lane()].push_piece(piece),
             }
             request.unanswered_count += 1;
         };
@@ -261,9 +230,14 @@ impl RequestQueue {
     }
 
     fn pop_startable_read(&mut self, has_dropped_reads: bool) -> Option<ReadPiece> {
-        let check = self.liveness_checks.pop_front_if(|_| self.reads.len() < 3 * WINDOW_COUNT);
+        if let Some(check) =
+            self.liveness_checks.pop_front_if(|_| self.reads.len() < 3 * WINDOW_COUNT)
+        {
+            self.read_lanes[check.get_lane()].record_start(&check);
+            return Some(check);
+        }
         let mut lanes = self.read_lanes.iter_mut().rev().filter(|_| !has_dropped_reads);
-        check.or_else(|| lanes.find_map(ReadLane::pop_startable))
+        lanes.find_map(ReadLane::pop_startable)
     }
 
     pub fn start_reads(&mut self, now: Duration, mut send: impl FnMut(FrontendMessage)) {
@@ -271,7 +245,6 @@ impl RequestQueue {
         while let Some(piece) = self.pop_startable_read(has_dropped_reads) {
             self.read_count += 1;
             let number = self.read_count * 2 + 1;
-            self.read_lanes[piece.get_lane()].record_start(&piece);
             send(piece.to_message(number, false, now));
             self.reads.insert(number, InFlight { piece, sent_at: Some(now) });
         }
@@ -293,7 +266,7 @@ impl RequestQueue {
         let mut index = 0;
         while let Some(piece) = self.queued_writes.get(index) {
             let number = (self.write_count + 1) * 2;
-            let watermark = self.writes.first_key_value().map_or(number, |(first, _)| *first);
+            let watermark = self.writes.get_first().map_or(number, |(first, _)| first);
             if self.writes.len() >= WINDOW_COUNT
                 || self.write_bytes >= WINDOW_BYTES
                 || passed_over.len() >= WINDOW_COUNT
@@ -304,9 +277,9 @@ impl RequestQueue {
                 index += 1;
                 continue;
             }
-            let mut busy =
-                passed_over.iter().chain(self.writes.values().map(|sent| &sent.piece.blocks));
-            if busy.any(|blocks| is_overlapping(blocks, &piece.blocks)) {
+            if passed_over.iter().any(|blocks| is_overlapping(blocks, &piece.blocks))
+                || !self.busy_blocks.try_insert(&piece.blocks)
+            {
                 passed_over.push(piece.blocks.clone());
                 index += 1;
             } else if let Some(piece) = self.queued_writes.remove(index) {
@@ -320,21 +293,24 @@ impl RequestQueue {
 
     /// Makes the next [`Self::retransmit`] send everything in flight.
     pub fn mark_unsent(&mut self) {
-        self.reads.values_mut().for_each(|sent| sent.sent_at = None);
-        self.writes.values_mut().for_each(|sent| sent.sent_at = None);
+        self.reads.iter_mut().for_each(|(_, sent)| sent.sent_at = None);
+        self.writes.iter_mut().for_each(|(_, sent)| sent.sent_at = None);
     }
 
     /// Makes the next [`Self::retransmit`] send request `number`, if it is still in flight.
     pub fn mark_lost(&mut self, number: u64) {
-        self.reads.entry(number).and_modify(|sent| sent.sent_at = None);
-        self.writes.entry(number).and_modify(|sent| sent.sent_at = None);
+        if let Some(sent) = self.reads.get_mut(number) {
+            sent.sent_at = None;
+        } else if let Some(sent) = self.writes.get_mut(number) {
+            sent.sent_at = None;
+        }
     }
 
     /// Gives request `number` precedence over new ones of its kind, if it is still in flight.
     pub fn mark_dropped(&mut self, now: Duration, number: u64) {
-        if self.reads.contains_key(&number) {
+        if self.reads.contains_key(number) {
             self.dropped_reads.0.insert(number, now);
-        } else if self.writes.contains_key(&number) {
+        } else if self.writes.contains_key(number) {
             self.dropped_writes.0.insert(number, now);
         }
     }
@@ -346,14 +322,14 @@ impl RequestQueue {
         interval: Duration,
         mut send: impl FnMut(FrontendMessage),
     ) {
-        let watermark = self.writes.first_key_value().map_or(0, |(first, _)| *first);
-        for (&number, sent) in &mut self.writes {
-            let is_orphaned = |piece: &WritePiece| !self.requests.contains_key(&piece.request);
+        let watermark = self.writes.get_first().map_or(0, |(first, _)| first);
+        for (number, sent) in self.writes.iter_mut() {
+            let is_orphaned = |piece: &WritePiece| !self.requests.contains_key(piece.request);
             sent.retry(number, now, interval, &mut send, is_orphaned, |piece| {
                 piece.to_message(number, watermark, now)
             });
         }
-        for (&number, sent) in &mut self.reads {
+        for (number, sent) in self.reads.iter_mut() {
             sent.retry(
                 number,
                 now,
@@ -371,10 +347,11 @@ impl RequestQueue {
         number: u64,
         result: Result<IoReply, IoError>,
     ) {
-        if let Some(InFlight { piece, .. }) = self.writes.remove(&number) {
+        if let Some(InFlight { piece, .. }) = self.writes.remove(number) {
+            self.busy_blocks.remove(&piece.blocks);
             self.write_bytes -= piece.write.get_payload_bytes() as u64;
             self.finish_write(context, piece, result);
-        } else if let Some(InFlight { piece, .. }) = self.reads.remove(&number) {
+        } else if let Some(InFlight { piece, .. }) = self.reads.remove(number) {
             self.read_lanes[piece.get_lane()].record_end(&piece);
             self.finish_piece(context, piece.request, piece.index, result);
         }
@@ -386,9 +363,10 @@ impl RequestQueue {
         piece: WritePiece,
         result: Result<IoReply, IoError>,
     ) {
-        for request in piece.superseded.into_iter().chain([piece.request]) {
+        for request in piece.superseded {
             self.finish_piece(context, request, 0, result.clone());
         }
+        self.finish_piece(context, piece.request, 0, result);
     }
 
     fn finish_piece(
@@ -398,12 +376,12 @@ impl RequestQueue {
         index: usize,
         result: Result<IoReply, IoError>,
     ) {
-        if let Some(request) = self.requests.get_mut(&id)
+        if let Some(request) = self.requests.get_mut(id)
             && let Some(result) = request.finish_piece(index, result)
         {
             let (connection, cookie) = (request.connection, request.cookie);
             context.events.push_back(Event::Completed { connection, cookie, result });
-            self.requests.remove(&id);
+            self.requests.remove(id);
         }
     }
 
@@ -423,7 +401,7 @@ impl RequestQueue {
         connection: ConnectionId,
         error: IoError,
     ) {
-        for request in self.requests.values().filter(|request| request.connection == connection) {
+        for (_, request) in self.requests.iter().filter(|(_, it)| it.connection == connection) {
             let cookie = request.cookie;
             context.events.push_back(Event::Completed { connection, cookie, result: Err(error) });
         }
@@ -432,10 +410,10 @@ impl RequestQueue {
 
     /// Fails the writes in flight, which are never sent again.
     pub fn abandon_writes(&mut self, context: &mut Context) {
-        for sent in std::mem::take(&mut self.writes).into_values() {
+        while let Some((_, sent)) = self.writes.pop_first() {
             self.finish_write(context, sent.piece, Err(IoError::NotWriter));
         }
-        self.write_bytes = 0;
+        (self.write_bytes, self.busy_blocks) = (0, BusyBlocks::default());
     }
 
     /// Whether `connection` has a write queued or in flight.
@@ -445,31 +423,30 @@ impl RequestQueue {
     }
 
     pub fn has_sent_writes(&self, connection: ConnectionId) -> bool {
-        self.writes.values().any(|sent| sent.piece.connection == connection)
+        self.writes.iter().any(|(_, sent)| sent.piece.connection == connection)
     }
 
     /// Forgets the connection's requests. Its writes in flight go on until their outcome is known.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        self.requests.retain(|_, request| request.connection != connection);
+        self.requests.remove_where(0..u64::MAX, |_, it| it.connection == connection, |_, _| {});
         self.queued_writes.retain(|piece| piece.connection != connection);
-        for lane in &mut self.read_lanes {
-            lane.queued.retain(|_, piece| self.requests.contains_key(&piece.request));
-        }
-        self.liveness_checks.retain(|piece| self.requests.contains_key(&piece.request));
-        for (_, sent) in
-            self.reads.extract_if(.., |_, sent| !self.requests.contains_key(&sent.piece.request))
-        {
-            self.read_lanes[sent.piece.get_lane()].record_end(&sent.piece);
-        }
+        let is_kept = |piece: &ReadPiece| self.requests.contains_key(piece.request);
+        self.read_lanes.iter_mut().for_each(|lane| lane.retain_pieces(is_kept));
+        self.liveness_checks.retain(is_kept);
+        self.reads.remove_where(
+            0..u64::MAX,
+            |_, sent| !is_kept(&sent.piece),
+            |_, sent| self.read_lanes[sent.piece.get_lane()].record_end(&sent.piece),
+        );
     }
 
     /// Whether a closed connection has a write in flight.
     pub fn has_orphaned_writes(&self) -> bool {
-        self.writes.values().any(|sent| !self.requests.contains_key(&sent.piece.request))
+        self.writes.iter().any(|(_, sent)| !self.requests.contains_key(sent.piece.request))
     }
 
     pub fn get_oldest_submission(&self) -> Option<Duration> {
-        self.requests.first_key_value().map(|(_, request)| request.submitted_at)
+        self.requests.get_first().map(|(_, request)| request.submitted_at)
     }
 }
 
@@ -478,11 +455,68 @@ mod tests {
     use super::*;
     use crate::{NodeId, Settings, discovery::directory::Directory};
 
+    fn create_queue() -> (Context, RequestQueue) {
+        let directory = Directory::new(Default::default());
+        let context = Context::new(NodeId::from_name("a"), Settings::default(), 0, directory);
+        (context, RequestQueue::default())
+    }
+
+    fn build_source(id: u64) -> RequestSource {
+        RequestSource { connection: ConnectionId(id), flow: 0, snapshot: None }
+    }
+
+    #[test]
+    fn a_closed_connection_frees_the_window_of_its_unsent_reads() {
+        let (mut context, mut queue) = create_queue();
+        for (id, offset) in [(1, 0), (2, WINDOW_BYTES)] {
+            let request = IoRequest::Read { offset, length: WINDOW_BYTES };
+            queue.submit(&mut context, build_source(id), 0, request, 1 << 30);
+        }
+        queue.remove_connection(ConnectionId(1));
+        let mut next_offset = WINDOW_BYTES;
+        queue.start_reads(Duration::ZERO, |message| {
+            let FrontendMessage::Read { offset, length, .. } = message else { panic!() };
+            assert_eq!(offset, next_offset);
+            next_offset += length;
+        });
+        assert_eq!(next_offset, 2 * WINDOW_BYTES);
+    }
+
+    #[test]
+    fn writes_in_flight_never_overlap_and_all_finish() {
+        const WRITE_COUNT: u64 = 2000;
+        let (mut context, mut queue) = create_queue();
+        let (mut rng, mut in_flight) = (fastrand::Rng::with_seed(0), Vec::new());
+        let mut max_in_flight_count = 0;
+        for step in 0..10 * WRITE_COUNT {
+            if step < WRITE_COUNT {
+                let (offset, length) = (rng.u64(..400) * 1024, rng.u64(1..20) * 1024);
+                let request = IoRequest::Zero { offset, length };
+                queue.submit(&mut context, build_source(step % 2), step, request, 1 << 30);
+            }
+            let send = |message| {
+                let FrontendMessage::Write { number, write, .. } = message else { panic!() };
+                let blocks = write.get_blocks();
+                assert!(!in_flight.iter().any(|(_, other)| is_overlapping(other, &blocks)));
+                in_flight.push((number, blocks));
+            };
+            queue.start_writes(Duration::ZERO, |_| true, send);
+            max_in_flight_count = max_in_flight_count.max(in_flight.len());
+            if step == WRITE_COUNT / 2 {
+                queue.abandon_writes(&mut context);
+                in_flight.clear();
+            } else if !in_flight.is_empty() {
+                let (number, _) = in_flight.swap_remove(rng.usize(..in_flight.len()));
+                queue.handle_reply(&mut context, number, Ok(IoReply::Written));
+            }
+        }
+        assert!(queue.is_empty() && max_in_flight_count > 10, "{max_in_flight_count} in flight");
+        assert_eq!(context.events.len() as u64, WRITE_COUNT);
+    }
+
     #[test]
     fn a_liveness_check_and_the_writer_pass_a_full_window_of_reads() {
-        let directory = Directory::new(Default::default());
-        let mut context = Context::new(NodeId::from_name("a"), Settings::default(), 0, directory);
-        let mut queue = RequestQueue::default();
+        let (mut context, mut queue) = create_queue();
         let mut list_started_kinds = |flow, request| {
             let source = RequestSource { connection: ConnectionId(1), flow, snapshot: None };
             queue.submit(&mut context, source, 0, request, 1 << 30);

@@ -138,7 +138,7 @@ impl Frontend {
             let ids = session.connections.iter().map(|it| (ConnectionId(it.id), volume));
             self.connections.extend(ids);
             self.sessions.insert(volume, Session::restore(context, session));
-            self.dirty.insert(volume);
+            self.mark_dirty(volume);
         }
     }
 }

@@ -32,6 +32,8 @@ pub(crate) struct Session {
     /// The deletion is committed. A member's `config.is_deleted` may never be.
     is_deleted: bool,
     pub(super) connections: Connections,
+    /// It has had input since its last flush.
+    pub(super) is_dirty: bool,
     closed_at: Duration,
     queue: RequestQueue,
 
@@ -67,6 +69,7 @@ impl Session {
             config,
             is_deleted: false,
             connections: Connections::default(),
+            is_dirty: false,
             closed_at: context.now,
             queue: RequestQueue::default(),
             epoch: None,
@@ -265,15 +268,21 @@ impl Session {
                 {
                     context.send(node, Message::TakeOver(status.config.clone()));
                 }
-                self.handle_status(context, status);
+                self.handle_status(context, status, preferred);
             }
         }
     }
 
-    fn handle_status(&mut self, context: &mut Context, status: SessionStatus) {
+    fn handle_status(
+        &mut self,
+        context: &mut Context,
+        status: SessionStatus,
+        preferred: Option<NodeId>,
+    ) {
         if self.status_at.is_some() && status.config.version < self.config.version {
             return;
         }
+        let is_repeated = self.status_at.is_some() && status.config == self.config;
         if let Some((epoch, previous_at)) = self.epoch.zip(self.status_at.replace(context.now))
             && self.relay.is_none()
         {
@@ -281,6 +290,13 @@ impl Session {
             self.probe.record_status(context, epoch.node);
         }
         (self.path_at, self.answered_at) = (context.now, context.now);
+        let controller = self.choose_controller(context, preferred);
+        if is_repeated
+            && self.find_settled_report().is_some_and(|it| it.preferred_controller == controller)
+            && self.connections.is_settled()
+        {
+            return;
+        }
         let old_config = std::mem::replace(&mut self.config, status.config);
         if old_config.writer.generation != self.config.writer.generation {
             self.last_report.take_if(|report| report.has_requests());
@@ -292,6 +308,11 @@ impl Session {
         }
         let view = RoleView { session: self.id, config: &self.config };
         self.connections.apply_config(context, &mut self.queue, view);
+    }
+
+    /// Returns the last report, if it asks for nothing and no connection has changed since.
+    fn find_settled_report(&self) -> Option<&SessionReport> {
+        self.last_report.as_deref().filter(|it| !it.has_requests() && !self.connections.is_changed)
     }
 
     /// What was in flight to or from `node` may be lost.
@@ -406,9 +427,11 @@ impl Session {
             {
                 context.send(context.id, Message::FailOver(config));
             }
-        } else if context.get_elapsed(self.path_at) > self.get_path_timeout(context, route.relay)
+        // No path's timeout is below half of `failure_timeout`, which spares a steady flush the lookup.
+        } else if context.get_elapsed(self.path_at) > context.settings.failure_timeout / 2
             && route.confirmed_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT)
             && route.relay.is_some_and(|relay| relay != context.id)
+            && context.get_elapsed(self.path_at) > self.get_path_timeout(context, route.relay)
             && self.epoch.is_some_and(|epoch| epoch.node != context.id || !context.id.is_frontend())
         {
             self.relay = route.relay;
@@ -491,6 +514,12 @@ impl Session {
         self.check_controller(context, preferred);
         let has_status = !self.probe.has_failed()
             && self.status_at.is_some_and(|at| context.get_elapsed(at) < STATUS_TIMEOUT);
+        let is_idle = self.queue.is_empty()
+            && self.connections.departures.is_empty()
+            && self.find_settled_report().is_some();
+        if is_idle && has_status && !is_report_due && !context.is_stopping {
+            return;
+        }
         // An overloaded host is most likely late itself.
         let may_wait = context.is_overloaded
             && self.epoch.is_some()

@@ -15,6 +15,8 @@ const SMALL_INPUT_CAPACITY: usize = 5 << 10;
 /// Smaller data is copied, so that many replies leave in one slice and pin no larger buffer.
 const MIN_SHARED_BYTES: usize = 32 << 10;
 const MAX_WRITE_SLICES: usize = 32;
+/// Bounds the time of one system call. A read of 256 KiB fits with its headers.
+const MAX_WRITE_BYTES: usize = 288 << 10;
 
 /// Returns `length` zero bytes, or 1 MiB of them if that is less, without allocating.
 pub fn get_zeroes(length: u64) -> Bytes {
@@ -117,9 +119,13 @@ impl Output {
         let parts = self.chunks.iter().map(|chunk| &chunk[..]).chain([&self.tail[..]]);
         let (mut slice_count, mut offered_bytes) = (0, 0);
         for (slice, part) in slices.iter_mut().zip(parts) {
+            let part = &part[..part.len().min(MAX_WRITE_BYTES - offered_bytes)];
             *slice = IoSlice::new(part);
             slice_count += 1;
             offered_bytes += part.len();
+            if offered_bytes == MAX_WRITE_BYTES {
+                break;
+            }
         }
         let written_bytes = match &slices[..slice_count] {
             [slice] => writer.write(slice)?,
@@ -215,7 +221,10 @@ mod tests {
         (0..128).for_each(|_| output.push_zeroes(4096));
         output.release_capacity();
         assert_eq!(output.len(), 128 * 4096);
-        assert!(output.write_to(&mut io::sink()).unwrap());
+        for unsent_bytes in [128 * 4096 - MAX_WRITE_BYTES, 0] {
+            assert!(output.write_to(&mut io::sink()).unwrap());
+            assert_eq!(output.len(), unsent_bytes);
+        }
         output.release_capacity();
         assert!(!output.tail.try_reclaim(1));
     }

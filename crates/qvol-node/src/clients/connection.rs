@@ -299,7 +299,7 @@ impl Connection {
         }
     }
 
-    /// Sends the output, with one system call unless it is very long.
+    /// Sends the output if it is light, and otherwise while `budget` has room.
     pub fn flush(
         &mut self,
         registry: &Registry,
@@ -310,11 +310,10 @@ impl Connection {
         if self.turn.is_flush_deferred {
             return Ok(());
         }
-        let is_sent = self.stream.send(&mut self.output, registry)?;
+        let is_blocked = !self.stream.send(&mut self.output, registry, budget)?;
+        let is_sent = !is_blocked && self.output.is_empty();
+        self.turn.is_flush_deferred = !is_blocked && !is_sent;
         let sent_bytes = unsent_bytes - self.output.len();
-        if sent_bytes > 0 {
-            budget.charge_call(sent_bytes);
-        }
         match &mut self.phase {
             Phase::Serving(requests) => {
                 requests.has_client_progress |= sent_bytes > 0;

@@ -8,7 +8,10 @@ use std::{
 };
 
 use mio::{Interest, Registry, Token, event::Event, unix::SourceFd};
-use qvol_core::CloseKind;
+use qvol_core::{
+    CloseKind,
+    flow::{MAX_LIGHT_BYTES, WorkBudget},
+};
 use qvol_nbd::Output;
 use qvol_transport::credentials::Identity;
 use rustix::{
@@ -24,21 +27,24 @@ const TLS_READ_BYTES: usize = 64 << 10;
 const SEND_FLAGS: SendFlags = SendFlags::DONTWAIT.union(SendFlags::NOSIGNAL);
 
 #[derive(Clone)]
-struct Socket(Rc<OwnedFd>);
-
-impl Read for &Socket {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        Ok(rustix::net::recv(&self.0, buffer, RecvFlags::DONTWAIT)?.0)
-    }
+struct Socket {
+    descriptor: Rc<OwnedFd>,
+    /// A short read since the last event saves the call that would find the socket empty.
+    is_drained: bool,
 }
 
 impl Write for &Socket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        Ok(rustix::net::send(&self.0, bytes, SEND_FLAGS)?)
+        Ok(rustix::net::send(&self.descriptor, bytes, SEND_FLAGS)?)
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        Ok(rustix::net::sendmsg(&self.0, slices, &mut SendAncillaryBuffer::default(), SEND_FLAGS)?)
+        Ok(rustix::net::sendmsg(
+            &self.descriptor,
+            slices,
+            &mut SendAncillaryBuffer::default(),
+            SEND_FLAGS,
+        )?)
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -48,7 +54,12 @@ impl Write for &Socket {
 
 impl Read for Socket {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        (&*self).read(buffer)
+        if self.is_drained {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let (length, _) = rustix::net::recv(&self.descriptor, &mut *buffer, RecvFlags::DONTWAIT)?;
+        self.is_drained = (1..buffer.len()).contains(&length);
+        Ok(length)
     }
 }
 
@@ -81,7 +92,10 @@ impl Stream {
     pub fn register(socket: OwnedFd, registry: &Registry, token: Token) -> io::Result<Self> {
         registry.register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self {
-            reader: BufReader::with_capacity(0, Socket(Rc::new(socket))),
+            reader: BufReader::with_capacity(
+                0,
+                Socket { descriptor: Rc::new(socket), is_drained: false },
+            ),
             tls: None,
             token,
             is_readable: false,
@@ -102,7 +116,7 @@ impl Stream {
     }
 
     pub fn into_socket(self) -> (OwnedFd, PeerState) {
-        let socket = Rc::into_inner(self.reader.into_inner().0);
+        let socket = Rc::into_inner(self.reader.into_inner().descriptor);
         (socket.expect("only `reader` holds the socket"), self.peer_state)
     }
 
@@ -113,7 +127,7 @@ impl Stream {
             tls.send_close_notify();
             tls.write_tls(&mut socket).ok();
         }
-        registry.deregister(&mut SourceFd(&socket.0.as_raw_fd())).ok();
+        registry.deregister(&mut SourceFd(&socket.descriptor.as_raw_fd())).ok();
     }
 
     /// Call this after the last reply. Returns whether the socket may be closed once all is sent. Under
@@ -121,7 +135,7 @@ impl Stream {
     pub fn finish_output(&mut self, registry: &Registry) -> io::Result<bool> {
         let Some(tls) = &mut self.tls else { return Ok(true) };
         tls.send_close_notify();
-        self.send(&mut Output::default(), registry)?;
+        self.send(&mut Output::default(), registry, &mut WorkBudget::default())?;
         Ok(self.is_closed() || (self.has_hung_up() && !self.is_readable))
     }
 
@@ -149,6 +163,7 @@ impl Stream {
     pub fn handle_event(&mut self, event: &Event) {
         self.record_hangup(event.is_read_closed(), event.is_write_closed() || event.is_error());
         self.is_readable |= event.is_readable();
+        self.reader.get_mut().is_drained &= !event.is_readable();
         self.is_send_blocked &= !(event.is_writable() || event.is_write_closed());
     }
 
@@ -196,7 +211,7 @@ impl Stream {
     }
 
     pub fn get_socket(&self) -> &OwnedFd {
-        &self.reader.get_ref().0
+        &self.reader.get_ref().descriptor
     }
 
     /// Asks the kernel about a hangup that no event has reported yet.
@@ -211,39 +226,54 @@ impl Stream {
     /// Appends received bytes within the spare capacity of `buffer`, and returns their count.
     /// 0 means that there are none now, or that the client has hung up.
     pub fn receive(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        let (old_length, has_hung_up) = (buffer.len(), self.has_hung_up());
         let result = match &mut self.tls {
             Some(tls) => {
                 if self.reader.capacity() == 0 {
                     let socket = self.reader.get_ref().clone();
                     self.reader = BufReader::with_capacity(TLS_READ_BYTES, socket);
                 }
+                // No further event reports the end of the stream, or data that came with it.
+                self.reader.get_mut().is_drained &= !has_hung_up;
                 receive_tls(tls, &mut self.reader, buffer)
             }
             None => {
-                let socket = &self.reader.get_ref().0;
+                let socket = self.get_socket();
                 let result = rustix::net::recv(socket, spare_capacity(buffer), RecvFlags::DONTWAIT);
                 // A short read has drained the socket, which saves the call that would say so.
                 self.is_readable = buffer.len() == buffer.capacity();
                 result.map(|(length, _)| length).map_err(io::Error::from)
             }
         };
+        let length = buffer.len() - old_length;
         match result {
-            Ok(length @ 1..) => return Ok(length),
+            Ok(1..) => return Ok(length),
+            // The next call finds the end again, once these bytes are decoded.
+            Ok(0) if length > 0 => return Ok(length),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof && length > 0 => {
+                return Ok(length);
+            }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             Err(error) if error.kind() == ErrorKind::InvalidData => return Err(error),
             Ok(0) => self.record_hangup(true, false),
             Err(error) => self.record_failure(&error),
         }
         self.is_readable = false;
-        Ok(0)
+        Ok(length)
     }
 
-    /// Sends as much of `output` as the socket takes, and returns whether none is left. It discards
-    /// the output of a client that has closed, whose requests before NBD_CMD_DISC still take effect.
-    pub fn send(&mut self, output: &mut Output, registry: &Registry) -> io::Result<bool> {
+    /// Sends `output` until the socket is full, and then returns false. More than a light rest is sent
+    /// only while `budget` has room. It discards the output of a client that has closed, whose requests
+    /// before NBD_CMD_DISC still take effect.
+    pub fn send(
+        &mut self,
+        output: &mut Output,
+        registry: &Registry,
+        budget: &mut WorkBudget,
+    ) -> io::Result<bool> {
         if !self.is_send_blocked && !self.is_closed() {
-            match self.send_until_blocked(output) {
-                Ok(is_sent) => self.is_send_blocked = !is_sent,
+            match self.send_until_blocked(output, budget) {
+                Ok(has_room) => self.is_send_blocked = !has_room,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_send_blocked = true,
                 Err(error) => self.record_failure(&error),
             }
@@ -263,38 +293,57 @@ impl Stream {
         Ok(!self.is_send_blocked)
     }
 
-    fn send_until_blocked(&mut self, output: &mut Output) -> io::Result<bool> {
+    fn send_until_blocked(
+        &mut self,
+        output: &mut Output,
+        budget: &mut WorkBudget,
+    ) -> io::Result<bool> {
         let mut socket = self.reader.get_ref();
         loop {
-            match &mut self.tls {
-                Some(tls) if tls.wants_write() => _ = tls.write_tls(&mut socket)?,
-                _ if output.is_empty() => return Ok(true),
-                Some(tls) => _ = output.write_to(&mut tls.writer())?,
-                None if !output.write_to(&mut socket)? => return Ok(false),
-                None => {}
+            let unsent_bytes = output.len();
+            let has_room = match &mut self.tls {
+                Some(tls) if tls.wants_write() => {
+                    tls.write_tls(&mut socket)?;
+                    continue;
+                }
+                _ if unsent_bytes == 0 => return Ok(true),
+                _ if unsent_bytes > MAX_LIGHT_BYTES && !budget.has_room() => return Ok(true),
+                Some(tls) => output.write_to(&mut tls.writer()).map(|_| true)?,
+                None => output.write_to(&mut socket)?,
+            };
+            budget.charge_call(unsent_bytes - output.len());
+            if !has_room {
+                return Ok(false);
             }
         }
     }
 }
 
+/// Appends plaintext until `buffer` is full or [`TLS_READ_BYTES`] are reached, and returns the result
+/// of the last step. So a header and its payload, which are separate records, arrive together.
 fn receive_tls(
     tls: &mut ServerConnection,
     reader: &mut impl Read,
     buffer: &mut Vec<u8>,
 ) -> io::Result<usize> {
+    let max_length = buffer.capacity().min(buffer.len() + TLS_READ_BYTES);
     loop {
         let mut plaintext = tls.reader();
         match plaintext.fill_buf() {
             Ok(bytes) => {
-                let length = bytes.len().min(buffer.capacity() - buffer.len());
+                let length = bytes.len().min(max_length - buffer.len());
                 buffer.extend_from_slice(&bytes[..length]);
                 plaintext.consume(length);
-                return Ok(length);
+                if length == 0 || buffer.len() == max_length {
+                    return Ok(length);
+                }
             }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                tls.read_tls(reader)?;
+                let result = tls.process_new_packets();
+                result.map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+            }
             Err(error) => return Err(error),
         }
-        tls.read_tls(reader)?;
-        tls.process_new_packets().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
     }
 }

@@ -34,6 +34,7 @@ use qvol_core::{
 };
 use qvol_nbd::Refusal;
 use qvol_transport::credentials::Credentials;
+use rustix::net::sockopt;
 use rustls::ServerConfig;
 use slab::Slab;
 
@@ -59,6 +60,12 @@ pub const TOKENS: Range<usize> = 0..FIRST_LISTENER_TOKEN + 2;
 
 /// A flood of connections must not hold up the requests of the established ones.
 const MAX_ACCEPTS_PER_ITERATION: usize = 32;
+
+/// The kernel tunes only TCP's buffers, and a Unix socket's default takes several wake-ups for each
+/// large read. Linux limits this to `net.core.wmem_max`, and then doubles it.
+const LARGE_SEND_BUFFER_BYTES: usize = 1 << 20;
+/// Bounds the kernel's memory for clients that do not read.
+const LARGE_SEND_BUFFER_COUNT: usize = 64;
 
 /// Longer than a failover, and than the largest request takes on a link of 100 Mb/s.
 const MIN_EVICTION_SECONDS: u32 = 4;
@@ -436,6 +443,9 @@ impl Clients {
     fn add_connection(&mut self, accepted: Accepted, node: &mut Gateway) -> io::Result<()> {
         let index = self.connections.vacant_key();
         let peer_address = if let Peer::Address(it) = accepted.peer { Some(it) } else { None };
+        if peer_address.is_none() && index < LARGE_SEND_BUFFER_COUNT {
+            sockopt::set_socket_send_buffer_size(&accepted.socket, LARGE_SEND_BUFFER_BYTES)?;
+        }
         self.connections.insert(Connection::register(accepted, &self.registry, Token(index))?);
         self.schedule(index);
         if let Some((index, error)) = self.admission.insert(index, peer_address) {

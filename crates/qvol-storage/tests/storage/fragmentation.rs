@@ -162,6 +162,13 @@ fn count_extents_after_burst(block_count: u64, min_append_rate: u64) -> [usize; 
         (0..block_count).step_by(64).map(|it| count_extents(harness, FIRST, it..it + 64)).sum()
     };
     let first_count = count_all(&mut harness);
+    harness.run_step();
+    harness.submit();
+    let deadline = harness.get_disk().get_next_deadline();
+    assert!(
+        deadline < Some(harness.now + Duration::from_millis(100)),
+        "a stop would wait until {deadline:?}"
+    );
     wait_for_rewriting(&mut harness);
     let mut harness = harness.restart(|_| {});
     blocks.into_iter().for_each(|block| harness.assert_data(FIRST, block..block + 1, 2));

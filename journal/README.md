@@ -107,6 +107,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Reads, partial writes and a node's memory](read-path.md)
 - [A node's memory budget](memory-budget.md)
 - [Polling for a serial writer](busy-polling.md)
+- [The package's optimized build](optimized-build.md)
 - [Scheduling beside busy VMs](busy-cores.md)
 
 ## Operations

@@ -142,7 +142,12 @@ pub fn record_snapshots() -> Vec<(Cluster, Vec<Packet>)> {
         cluster.replies.pop().unwrap().unwrap()
     };
     let voters = ids[..3].iter().map(|&node| {
-        let call = HostCall::CreateReplica { volume: VOLUME, required_bytes: 0, is_learner: false, image: None };
+        let call = HostCall::CreateReplica {
+            volume: VOLUME,
+            required_bytes: 0,
+            is_learner: false,
+            image: None,
+        };
         let Reply::Replica(member) = run_call(&mut cluster, Call::Host(node, call)) else {
             unreachable!()
         };

@@ -104,6 +104,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Using more cores for one host's guests](io-threads.md)
 - [CPU and latency of the data path, outside the storage engine](data-path.md)
 - [The controller's CPU](controller-cpu.md)
+- [CPU of the NBD frontend, and the slowest kinds of request](frontend-cpu.md)
 - [Reads, partial writes and a node's memory](read-path.md)
 - [A node's memory budget](memory-budget.md)
 - [Polling for a serial writer](busy-polling.md)

@@ -26,6 +26,9 @@ That served the sparse engine, whose writes into holes could exhaust ext4's rese
 | 256 KiB, depth 8, beside a light writer | 2,628, 2,841, 2,498 | 2,219, 2,254, 2,420 | 2,044, 2,511, 2,258 |
 
 Small writes show no difference beyond the noise. Large ones lose 14%, to the held syncs. The light writer's median rose from 0.97 to 1.06 ms beside the small writes.
-Syncs are still held on write-through devices, which is probably not needed.
+Syncs are held on write-through devices too, because Linux reports an error to only one of two concurrent syncs.
+
+A held sync also delayed the next one, so two may now be unreported at once. In five alternating pairs of the last row's load, on a busier machine, one sync gave 1,497, 1,334, 2,078, 2,133 and 1,484 writes a second.
+Two gave 1,855, 2,520, 1,668, 2,800 and 2,470. The light writer's median was lower in four pairs.
 
 **Limit.** The engine sees only its own flushes. A device that drops its cache in another program's flush, and reports that to nobody else, has lied about a later flush.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use qvol_core::{Priority, ReplicaId};
 
-use super::{archive::ARCHIVE_ID, map::MissingPage, run::Address};
+use super::{archive::ARCHIVE_ID, map::MissingPage, run::Address, staging::UnsyncedWrite};
 use crate::{
     DiskError, FileId, Request,
     flow::{IoClass, StagedWrite},
@@ -30,12 +30,9 @@ pub enum Purpose {
 
 pub enum StagingIo {
     /// `unsynced_file` is set if the write is not durable. `failure_count` is that at its start.
-    Write {
-        write: StagedWrite,
-        unsynced_file: Option<FileId>,
-        failure_count: u64,
-    },
-    Sync,
+    Write { write: StagedWrite, unsynced_file: Option<FileId>, failure_count: u64 },
+    /// With the writes that it covers.
+    Sync(Vec<UnsyncedWrite>),
 }
 
 pub enum QueryIo {
@@ -85,7 +82,7 @@ impl RequestPurpose for Purpose {
         match self {
             Self::Wal(write, _) => write.get_io_class(),
             Self::Stage(StagingIo::Write { write, .. }) => write.class,
-            Self::Stage(StagingIo::Sync) => IoClass::Staged,
+            Self::Stage(StagingIo::Sync(_)) => IoClass::Staged,
             Self::Query(_, priority) => (*priority).into(),
             Self::Checkpoint(_) | Self::Space(_) | Self::Reclaim | Self::Timer => {
                 IoClass::WriteBack

@@ -3,23 +3,25 @@
 //! A durable write flushes the device by itself. All replicas share the data files, so payloads
 //! that are written at the same time can share a flush instead.
 
-use std::mem;
-
 use super::purpose::{Purpose, Requests, StagingIo};
 use crate::{
     FileId, Request,
     flow::{StagedWrite, Stager},
 };
 
+/// A finished sync is held until the flushes that overlap it end, and the next one need not wait for that.
+const MAX_SYNC_COUNT: usize = 2;
+
+/// A finished write that waits for a sync, with `failure_count` at its start.
+pub type UnsyncedWrite = (FileId, StagedWrite, u64);
+
 #[derive(Default)]
 pub struct StagedWriter {
     /// Any failed request may have cost a file its unsynced writes.
     failure_count: u64,
     write_count: usize,
-    /// Finished writes that wait for a sync, each with `failure_count` at its start.
-    unsynced: Vec<(FileId, StagedWrite, u64)>,
-    /// Those that the running sync covers.
-    syncing: Vec<(FileId, StagedWrite, u64)>,
+    sync_count: usize,
+    unsynced: Vec<UnsyncedWrite>,
 }
 
 impl StagedWriter {
@@ -46,9 +48,12 @@ impl StagedWriter {
     }
 
     pub fn start_sync(&mut self, requests: &mut Requests) {
-        if let Some(&(file, ..)) = self.unsynced.first().filter(|_| self.syncing.is_empty()) {
-            self.syncing.extend(self.unsynced.extract_if(.., |(other, ..)| *other == file));
-            requests.push((Purpose::Stage(StagingIo::Sync), Request::Sync { file }));
+        if let Some(&(file, ..)) =
+            self.unsynced.first().filter(|_| self.sync_count < MAX_SYNC_COUNT)
+        {
+            let writes = self.unsynced.extract_if(.., |(other, ..)| *other == file).collect();
+            self.sync_count += 1;
+            requests.push((Purpose::Stage(StagingIo::Sync(writes)), Request::Sync { file }));
         }
     }
 
@@ -63,8 +68,9 @@ impl StagedWriter {
                     None => stager.finish_write(&write, is_success),
                 }
             }
-            StagingIo::Sync => {
-                for (_, write, failure_count) in mem::take(&mut self.syncing) {
+            StagingIo::Sync(writes) => {
+                self.sync_count -= 1;
+                for (_, write, failure_count) in writes {
                     stager.finish_write(&write, is_success && failure_count == self.failure_count);
                 }
             }

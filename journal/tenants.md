@@ -19,7 +19,8 @@ A tenant controls its `qvol attach`, and its messages reach a controller directl
 | **The tenant in the frontend's id** | Chosen. The transport derives that id from the certificate, and each session's address has it |
 
 A check is one comparison, with no state. The price is 32 bits of instance for a tenant's frontends, where two of 600 collide in one tenant of 24,000, and a new id for
-one in 2,048 existing frontends. Input and output each have one list of allowed kinds. Filtering only the output of a catalog page would leak the name that starts the next page,
+one in 2,048 existing frontends. A running guest keeps its writer role then, which names its process and not its frontend.
+Input and output each have one list of allowed kinds. Filtering only the output of a catalog page would leak the name that starts the next page,
 and the digests would never match, so the host builds the tenant's catalog first. That scans all names for each request.
 
 ## The admin API
@@ -34,4 +35,9 @@ A snapshot's id is chosen by its caller, and an image's id was its XXH3 hash wit
 A counter in the store would be exact, but generated names and resizes must work without the store, and each restore would need a recount. A survey for each request needs no
 repair. It costs a round trip to every host, and a second while one is down. A lock for each tenant and node removes the race within a node. It is held by a task of its own,
 because a client that disconnects cancels its handler, while the create goes on. A first version ignored names that the tenant had, for `--if-not-exists`; a concurrent delete then
-admitted any size. Forwarding each request to one node would tighten the bound, and is not built.
+admitted any size.
+
+That lock let requests to `N` nodes take the rest of a quota `N` times, so it now extends to a key in the store, while that answers. The holder rewrites the key every 2 s, and a waiter
+takes it after 10 s at one revision. Forwarding each request to one node was rejected: the nodes would have to agree on which, and the admin API trusts no host to name a caller.
+
+A snapshot counts at its full size. Its `written_bytes` would be fairer, but is unknown when the snapshot is admitted, and while its controller does not answer.

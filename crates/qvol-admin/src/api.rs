@@ -405,7 +405,14 @@ async fn send_command(
         return Err(tenant_access::build_refusal("run this command"));
     }
     service.cluster.check_selector(&selector, request.expected.id).await?;
-    service.send_command(&selector.name, &request).await.map(Json)
+    let permit = match &request.action {
+        RequestedAction::CreateSnapshot { name } => {
+            service.check_snapshot_quota(Scope(caller.tenant), &selector.name, name).await?
+        }
+        _ => Default::default(),
+    };
+    let send = async move { service.send_command(&selector.name, &request).await };
+    permit.run_operation(send).await.map(Json)
 }
 
 /// Lists the copies of a volume that has no majority.
@@ -579,8 +586,8 @@ async fn recover_volume(
 /// Cancels a create that has no replicas yet, or frees a reserved name whose volume has none left.
 /// Needs the store.
 #[utoipa::path(delete, path = "/v1/intents/create/{name}", params(Name), responses((status = OK, description = "Success")))]
-async fn cancel_create(State(service): Shared, path: Name) -> ApiResult<()> {
-    service.cancel_create(&path.name).await
+async fn cancel_create(State(service): Shared, scope: Scope, path: Name) -> ApiResult<()> {
+    service.cancel_visible_create(scope, &path.name).await
 }
 
 /// The creates, resizes, deletes and drains that are not finished. Needs the store.

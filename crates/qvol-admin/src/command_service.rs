@@ -11,7 +11,7 @@ use qvol_core::{
 
 use crate::{
     commands::CommandTarget, service::Service, survey::Survey, surveyed_volume::SurveyedVolume,
-    writer_commands::derive_guest_id, *,
+    tenant_access::Scope, writer_commands::derive_guest_id, *,
 };
 
 /// Covers a takeover, and leaves room within the client's timeout for a query.
@@ -142,14 +142,18 @@ impl CommandTarget for Service {
     }
 
     async fn cancel_create(&self, name: &str) -> ApiResult<()> {
-        if self.catalog.get_health().is_unavailable() {
-            return Err(ApiError::unavailable("the store is unavailable"));
-        }
-        self.execute_intent(Operation::CancelCreate(name.into())).await
+        self.cancel_visible_create(Scope(None), name).await
     }
 }
 
 impl Service {
+    pub async fn cancel_visible_create(&self, scope: Scope, name: &str) -> ApiResult<()> {
+        if self.catalog.get_health().is_unavailable() {
+            return Err(ApiError::unavailable("the store is unavailable"));
+        }
+        self.execute_intent(Operation::CancelCreate(name.into(), scope.0)).await
+    }
+
     /// Leaves out hosts that this node does not know, so that a request makes it dial no other.
     pub async fn locate_version(&self, version: &VolumeVersion) -> ApiResult<VolumeLocation> {
         let hosts = self.cluster.get_catalog().await?.hosts;

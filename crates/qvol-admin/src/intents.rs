@@ -46,7 +46,8 @@ impl Service {
         // A name that the tenant has fails by itself, as `--if-not-exists` expects, unless a
         // concurrent delete frees it, and with it the old size.
         let measure_growth = |existing: &tenant_quotas::Provisioning| {
-            let get_size = |name| existing.0.get(name).filter(|_| !generate_names).unwrap_or(&0);
+            let get_size =
+                |name| existing.volume_sizes.get(name).filter(|_| !generate_names).unwrap_or(&0);
             names.iter().map(|name| size_bytes.saturating_sub(*get_size(name))).sum()
         };
         let permit = self.check_quota(tenant, measure_growth).await?;
@@ -132,10 +133,7 @@ impl Service {
     /// Runs a read of the store, which first makes the cached catalog current. Returns `None` soon if the
     /// store is down.
     pub async fn query_store(&self, operation: Operation) -> Option<OperationReply> {
-        if self.catalog.get_health().state == StoreState::Unavailable {
-            return None;
-        }
-        self.catalog.execute(operation, STORE_QUERY_TIMEOUT).await.ok()
+        query_store(&self.catalog, operation).await
     }
 
     pub async fn list_intents(&self) -> ApiResult<Vec<IntentReport>> {
@@ -149,6 +147,17 @@ impl Service {
         });
         Ok(reports.collect())
     }
+}
+
+/// See [`Service::query_store`].
+pub(crate) async fn query_store(
+    catalog: &qvol_catalog::Catalog,
+    operation: Operation,
+) -> Option<OperationReply> {
+    if catalog.get_health().state == StoreState::Unavailable {
+        return None;
+    }
+    catalog.execute(operation, STORE_QUERY_TIMEOUT).await.ok()
 }
 
 impl From<StoreHealth> for StoreReport {

@@ -43,6 +43,7 @@ mod split_groups;
 mod survey;
 mod surveyed_volume;
 mod tenant_access;
+mod tenant_locks;
 mod tenant_quotas;
 mod tenants;
 mod uri;

@@ -22,10 +22,10 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     authorization::authorize_request,
-    quota::{Quotas, admit_request},
+    quota::{Quotas, TenantPermits, admit_request},
 };
 
-/// For admins and for the other roles separately, so that a reader cannot lock out an admin.
+/// For admins, for tenants and for the other roles separately, so that none locks out another.
 const MAX_AUTHENTICATED_CONNECTIONS: usize = 128;
 /// Limits the TLS handshake, each request's header, and the idle time between requests.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,8 +47,9 @@ pub async fn serve_tls(
         acceptor: credentials.build_admin_server_config().into(),
         credentials,
         router,
-        admin_permits: Semaphore::new(MAX_AUTHENTICATED_CONNECTIONS),
-        reader_permits: Semaphore::new(MAX_AUTHENTICATED_CONNECTIONS),
+        admin_permits: Semaphore::new(MAX_AUTHENTICATED_CONNECTIONS).into(),
+        reader_permits: Semaphore::new(MAX_AUTHENTICATED_CONNECTIONS).into(),
+        tenant_permits: TenantPermits::new(MAX_AUTHENTICATED_CONNECTIONS),
         reader_quotas: Quotas::default(),
     });
     accept_connections(listener, |stream, slot| server.clone().serve_connection(stream, slot)).await
@@ -106,8 +107,9 @@ struct TlsServer {
     acceptor: TlsAcceptor,
     credentials: Credentials,
     router: Router,
-    admin_permits: Semaphore,
-    reader_permits: Semaphore,
+    admin_permits: Arc<Semaphore>,
+    reader_permits: Arc<Semaphore>,
+    tenant_permits: TenantPermits,
     reader_quotas: Quotas,
 }
 
@@ -123,16 +125,20 @@ impl TlsServer {
             let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
             let certificate =
                 self.credentials.track_peer(chain, address, None).map_err(io::Error::other)?;
-            // No tenant may use up the connections that the operator needs.
-            let is_admin = certificate.get_role().has_permission(Permission::Administer)
-                && certificate.get_identity().tenant.is_none();
+            let tenant = certificate.get_identity().tenant;
+            let is_admin =
+                certificate.get_role().has_permission(Permission::Administer) && tenant.is_none();
             let permits = if is_admin { &self.admin_permits } else { &self.reader_permits };
             let quota = (!is_admin).then(|| self.reader_quotas.get_or_insert_quota(chain));
             let own_permit = match &quota {
                 Some(quota) => quota.connection_permits.clone().acquire_owned().await.ok(),
                 None => None,
             };
-            let permit = permits.acquire().await.map_err(io::Error::other)?;
+            let permit = match tenant {
+                Some(tenant) => self.tenant_permits.acquire_permit(tenant).await,
+                None => permits.clone().acquire_owned().await,
+            };
+            let permit = permit.map_err(io::Error::other)?;
             Ok((stream, certificate, quota, (own_permit, permit)))
         };
         let (stream, certificate, quota, _permits) = slot.run(admit_client).await?;

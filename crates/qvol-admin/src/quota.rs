@@ -12,13 +12,19 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use qvol_core::TenantId;
 use rustls::pki_types::CertificateDer;
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::{AcquireError, OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
 
 use crate::{ApiError, ApiResult};
 
 /// A quarter of the connections of all readers.
 const MAX_CONNECTION_COUNT: usize = 32;
+/// One for a request, and one with which the client checks on it.
+const RESERVED_CONNECTION_COUNT: usize = 2;
 /// Half of the surveys that run at once.
 const MAX_REQUEST_COUNT: usize = 2;
 /// axum's own limit.
@@ -48,6 +54,33 @@ impl Quotas {
     }
 }
 
+/// The connections of all tenants. Each has a reserve that no other tenant can take.
+pub struct TenantPermits {
+    shared: Arc<Semaphore>,
+    /// Bounded by [`qvol_core::MAX_TENANT_COUNT`].
+    reserves: Mutex<HashMap<TenantId, Arc<Semaphore>>>,
+}
+
+impl TenantPermits {
+    pub fn new(shared_count: usize) -> Self {
+        Self { shared: Semaphore::new(shared_count).into(), reserves: Mutex::default() }
+    }
+
+    pub async fn acquire_permit(
+        &self,
+        tenant: TenantId,
+    ) -> Result<OwnedSemaphorePermit, AcquireError> {
+        let reserve = (self.reserves.lock().unwrap_or_else(PoisonError::into_inner).entry(tenant))
+            .or_insert_with(|| Semaphore::new(RESERVED_CONNECTION_COUNT).into())
+            .clone();
+        tokio::select! {
+            biased;
+            permit = self.shared.clone().acquire_owned() => permit,
+            permit = reserve.acquire_owned() => permit,
+        }
+    }
+}
+
 /// Middleware that reads the body first, so that a silent client holds no permit. The operator has no `quota`.
 pub async fn admit_request(
     State(quota): State<Option<Arc<Quota>>>,
@@ -65,4 +98,25 @@ pub async fn admit_request(
         None => None,
     };
     Ok(next.run(Request::from_parts(parts, body.into())).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_tenant_connects_while_another_holds_all_shared_permits() {
+        let permits = TenantPermits::new(8);
+        let acquire_all = |id| {
+            let acquire = || permits.acquire_permit(TenantId(id)).now_or_never();
+            Vec::from_iter(std::iter::from_fn(acquire))
+        };
+        let (first, second) = (acquire_all(1), acquire_all(2));
+        assert_eq!(first.len(), 8 + RESERVED_CONNECTION_COUNT);
+        assert_eq!(second.len(), RESERVED_CONNECTION_COUNT);
+        drop(first);
+        assert_eq!(acquire_all(2).len(), 8);
+    }
 }

@@ -16,7 +16,7 @@ pub struct Service {
     pub seeds: Vec<crate::Seed>,
     pub latency: LatencyHistory,
     pub status_cache: StatusCache,
-    pub quota_locks: crate::tenant_quotas::QuotaLocks,
+    pub quota_locks: crate::tenant_locks::QuotaLocks,
     pub spreading_images: crate::clones::SpreadingImages,
     pub held_origins: crate::images::HeldOrigins,
 }

@@ -194,11 +194,15 @@ async fn list_snapshots(
 #[utoipa::path(post, path = "/v1/volumes/{name}/snapshots", params(Name, IdQuery), request_body = SnapshotRequest, responses((status = OK, description = "Success", body = SnapshotReport)))]
 async fn create_snapshot(
     State(service): Shared,
+    scope: tenant_access::Scope,
     Selected(volume): Selected,
     Body(request): Body<SnapshotRequest>,
 ) -> JsonResult<SnapshotReport> {
     request.check_name()?;
-    snapshot_commands::create_snapshot(&*service, &volume, &request).await.map(Json)
+    let permit = service.check_snapshot_quota(scope, &volume.name, &request.name).await?;
+    let create =
+        async move { snapshot_commands::create_snapshot(&*service, &volume, &request).await };
+    permit.run_operation(create).await.map(Json)
 }
 
 /// Deletes a snapshot. Its readers get errors, and its space is freed in the background.

@@ -53,6 +53,7 @@ fn classify_route(method: &Method, route: &str) -> Option<Access> {
                 | ("GET", "/v1/status" | "/v1/status/recent" | "/v1/latency" | "/v1/top")
                 | ("GET", "/v1/volumes" | "/v1/snapshots" | "/v1/images")
                 | ("POST", "/v1/volumes")
+                | ("DELETE", "/v1/intents/create/{name}")
         );
         return is_open.then_some(Access::Open);
     };

@@ -1,45 +1,24 @@
 //! Quotas on provisioned bytes. `docs/tenants.md` states how far a tenant can exceed its quota.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex, PoisonError},
-    time::Duration,
-};
+use std::collections::BTreeMap;
 
 use qvol_catalog::{Operation, OperationReply};
-use qvol_core::{TenantId, VolumeSelector};
-use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
+use qvol_core::{IMPORT_MARKER, TenantId, VolumeSelector};
 
-use tracing::Instrument;
+use crate::{service::Service, tenant_access::Scope, tenant_locks::QuotaPermit, *};
 
-use crate::{service::Service, tenant_access::Scope, *};
-
-const LOCK_TIMEOUT: Duration = Duration::from_secs(45);
-
-/// A node checks and runs one create or resize of a tenant at a time.
-#[derive(Default)]
-pub struct QuotaLocks(Mutex<BTreeMap<TenantId, Arc<AsyncMutex<()>>>>);
-
-/// Keeps this node from admitting another request of the tenant.
-#[derive(Default)]
-pub struct QuotaPermit(Option<OwnedMutexGuard<()>>);
-
-impl QuotaPermit {
-    /// Holds the permit until `operation` ends, even if its caller disconnects.
-    pub async fn run_operation<T: Send + 'static>(
-        self,
-        operation: impl Future<Output = ApiResult<T>> + Send + 'static,
-    ) -> ApiResult<T> {
-        let Some(guard) = self.0 else { return operation.await };
-        let task = tokio::spawn(async move { (operation.await, drop(guard)).0 }.in_current_span());
-        task.await.map_err(|error| {
-            ApiError::unavailable(error.to_string()).with_outcome(Outcome::Unknown)
-        })?
-    }
+/// What counts toward one tenant's quota.
+pub struct Provisioning {
+    /// By name.
+    pub volume_sizes: BTreeMap<String, u64>,
+    /// By the names of the volume and the snapshot.
+    snapshot_sizes: BTreeMap<(String, String), u64>,
 }
 
-/// The size of each volume of one tenant, by name.
-pub struct Provisioning(pub BTreeMap<String, u64>);
+/// A snapshot can come to hold as much as its size. An import's marker is taken of an empty volume.
+pub fn list_counted_snapshots(volume: &VolumeReport) -> impl Iterator<Item = &SnapshotReport> {
+    volume.snapshots.iter().filter(|snapshot| snapshot.name != IMPORT_MARKER)
+}
 
 impl Service {
     /// Includes the creates and resizes that wait in the store, if that answers.
@@ -49,8 +28,12 @@ impl Service {
             Some(OperationReply::Intents(intents)) => intents,
             _ => Vec::new(),
         };
-        let mut sizes = BTreeMap::new();
+        let (mut sizes, mut snapshot_sizes) = (BTreeMap::new(), BTreeMap::new());
         for volume in self.cluster.survey_visible(Scope(Some(tenant))).await?.list_volumes() {
+            for snapshot in list_counted_snapshots(&volume.report) {
+                let names = (snapshot.volume.clone(), snapshot.name.clone());
+                *snapshot_sizes.entry(names).or_default() += snapshot.size_bytes;
+            }
             *sizes.entry(volume.report.name).or_default() += volume.report.size_bytes;
         }
         for intent in intents {
@@ -59,7 +42,7 @@ impl Service {
                 *size_bytes = intent.size_bytes.unwrap_or(0).max(*size_bytes);
             }
         }
-        Ok(Provisioning(sizes))
+        Ok(Provisioning { volume_sizes: sizes, snapshot_sizes })
     }
 
     pub async fn find_quota(&self, tenant: Option<TenantId>) -> ApiResult<Option<u64>> {
@@ -77,25 +60,34 @@ impl Service {
         let Some((tenant, quota_bytes)) = tenant.zip(self.find_quota(tenant).await?) else {
             return Ok(QuotaPermit::default());
         };
-        let locks = &self.quota_locks.0;
-        let lock =
-            locks.lock().unwrap_or_else(PoisonError::into_inner).entry(tenant).or_default().clone();
-        let guard = tokio::time::timeout(LOCK_TIMEOUT, lock.lock_owned()).await.map_err(|_| {
-            ApiError::unavailable(
-                "an earlier create or resize of this tenant has not ended; retry later",
-            )
-        })?;
+        let permit = self.quota_locks.lock_tenant(&self.catalog, tenant).await?;
         let provisioning = self.read_provisioning(tenant).await?;
-        let provisioned_bytes: u64 = provisioning.0.values().sum();
+        let provisioned_bytes: u64 =
+            provisioning.volume_sizes.values().chain(provisioning.snapshot_sizes.values()).sum();
         let growth_bytes = measure_growth(&provisioning);
         if growth_bytes > quota_bytes.saturating_sub(provisioned_bytes) {
             let name = self.cluster.get_catalog().await?.policy.format_tenant(tenant);
             return Err(ApiError::refused(format!(
                 "tenant {name} has provisioned {provisioned_bytes} bytes, and {growth_bytes} more \
-                 would exceed its quota of {quota_bytes} bytes: delete volumes, or see `qvol tenant set`"
+                 would exceed its quota of {quota_bytes} bytes: delete volumes or snapshots, or see `qvol tenant set`"
             )));
         }
-        Ok(QuotaPermit(Some(guard)))
+        Ok(permit)
+    }
+
+    /// The operator's snapshots count too, but are never refused, so that no tenant can stop backups.
+    pub async fn check_snapshot_quota(
+        &self,
+        scope: Scope,
+        volume: &str,
+        snapshot: &str,
+    ) -> ApiResult<QuotaPermit> {
+        // A repeated request finds its snapshot, and adds nothing.
+        let measure_growth = |Provisioning { volume_sizes, snapshot_sizes }: &Provisioning| {
+            let existing_bytes = snapshot_sizes.get(&(volume.into(), snapshot.into()));
+            volume_sizes.get(volume).unwrap_or(&0).saturating_sub(*existing_bytes.unwrap_or(&0))
+        };
+        self.check_quota(scope.0.filter(|_| snapshot != IMPORT_MARKER), measure_growth).await
     }
 
     /// Sets `selector.id` if a quota may apply, so that the resize reaches the checked volume.
@@ -111,7 +103,8 @@ impl Service {
         let location = self.cluster.select_volume(selector).await?.1.location;
         selector.id = Some(location.volume);
         let measure_growth = |provisioning: &Provisioning| {
-            size_bytes.saturating_sub(provisioning.0.get(&selector.name).copied().unwrap_or(0))
+            size_bytes
+                .saturating_sub(provisioning.volume_sizes.get(&selector.name).copied().unwrap_or(0))
         };
         self.check_quota(location.tenant, measure_growth).await
     }

@@ -25,7 +25,7 @@ pub struct TenantReport {
     pub id: TenantId,
     /// Null is unlimited.
     pub quota_bytes: Option<u64>,
-    /// The sum of its volumes' sizes. A volume counts once, and not while none of its hosts answers.
+    /// The sum of the sizes of its volumes and their snapshots. A volume counts once, and not while none of its hosts answers.
     pub provisioned_bytes: u64,
     /// The sum over the largest replica of each volume, snapshots included.
     pub used_bytes: u64,
@@ -58,7 +58,10 @@ impl Survey {
             {
                 let allocations = volume.report.replicas.iter().filter_map(|it| it.allocated_bytes);
                 reports[index].used_bytes += allocations.max().unwrap_or(0);
-                reports[index].provisioned_bytes += volume.report.size_bytes;
+                reports[index].provisioned_bytes += volume.report.size_bytes
+                    + tenant_quotas::list_counted_snapshots(&volume.report)
+                        .map(|it| it.size_bytes)
+                        .sum::<u64>();
                 reports[index].volume_count += 1;
             }
         }
@@ -144,7 +147,9 @@ async fn set_quota(
 #[utoipa::path(delete, path = "/v1/tenants/{name}", params(Name), responses((status = OK, description = "Success")))]
 async fn delete_tenant(State(service): Shared, Name { name }: Name) -> ApiResult<()> {
     let tenant = service.find_tenant(&name).await?;
-    if let Some((volume, _)) = service.read_provisioning(tenant).await?.0.first_key_value() {
+    if let Some((volume, _)) =
+        service.read_provisioning(tenant).await?.volume_sizes.first_key_value()
+    {
         return Err(ApiError::refused(format!(
             "tenant {name} has the volume {volume}: see `qvol volume list --tenant {name}`, and delete its volumes first"
         )));

@@ -63,7 +63,8 @@ pub enum Operation {
     GetRecord(String),
     /// Frees a name that has no volume: removes a create that has no replicas yet, or the
     /// reservation for an abandoned volume that has none left.
-    CancelCreate(String),
+    /// With a tenant, it only removes a create of that tenant's volume.
+    CancelCreate(String, Option<TenantId>),
     /// Returns once the intent is recorded and the host, if it is reachable, admits no new replica.
     /// The intent is listed until the host is empty.
     DrainHost(String),
@@ -91,6 +92,18 @@ pub enum Operation {
     },
     /// Revokes its certificates. The caller checks that it has no volumes.
     DeleteTenant(TenantId),
+    /// Takes or renews the tenant's lock for `holder`, or returns [`OperationReply::Locked`]. It takes
+    /// the lock from another holder whose last renewal was at `expired_revision`.
+    LockTenant {
+        tenant: TenantId,
+        holder: u64,
+        expired_revision: Option<crate::Revision>,
+    },
+    /// Does nothing unless `holder` has the lock.
+    UnlockTenant {
+        tenant: TenantId,
+        holder: u64,
+    },
     SetImageShared(ImageId, bool),
     /// Returns [`OperationReply::Intents`].
     ListIntents,
@@ -104,6 +117,8 @@ pub enum OperationReply {
     Intents(Vec<PendingIntent>),
     Outcome(CommandOutcome),
     IsDeleted(bool),
+    /// Another holder has the lock, and last renewed it at this revision.
+    Locked(crate::Revision),
     Record(Option<crate::records::VolumeRecord>),
 }
 

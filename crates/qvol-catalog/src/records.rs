@@ -46,6 +46,8 @@ pub const STATUS_PREFIX: &str = "status/";
 pub const INTENT_PREFIX: &str = "intents/";
 /// The name of each deleted volume, by volume id, so that an old report does not bring it back.
 pub const DELETED_PREFIX: &str = "deleted/";
+/// The random id of the request that is adding to a tenant's provisioned bytes, by tenant id.
+pub const TENANT_LOCK_PREFIX: &str = "tenant-locks/";
 
 pub(crate) fn encode(record: &impl Serialize) -> String {
     serde_json::to_string(record).expect("records have only string keys")

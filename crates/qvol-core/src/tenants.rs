@@ -60,7 +60,7 @@ impl NodeId {
 #[serde(default)]
 pub struct TenantPolicy {
     pub is_deleted: bool,
-    /// The most that the sizes of its volumes may add up to. `None` is unlimited.
+    /// The most that the sizes of its volumes and snapshots may add up to. `None` is unlimited.
     pub quota_bytes: Versioned<Option<u64>>,
     pub name: String,
 }

@@ -21,6 +21,7 @@ use super::{
     io::Failure,
     moves::drain::{check_drain_change, list_diverged_volumes},
     policy::{finalize_upgrade, remove_host, update_policy},
+    tenant_locks::{lock_tenant, unlock_tenant},
     volume::build_not_found_error,
 };
 use crate::{records::*, *};
@@ -98,8 +99,8 @@ pub(super) async fn run_operation(
             let entry = request.retry(async || Ok(context.io.get_entry(&key).await?)).await?;
             return Ok(OperationReply::Record(entry.as_ref().and_then(decode)));
         }
-        Operation::CancelCreate(name) => {
-            request.retry(async || cancel_create(context, &name).await).await??
+        Operation::CancelCreate(name, tenant) => {
+            request.retry(async || cancel_create(context, &name, tenant).await).await??
         }
         Operation::DrainHost(host) => return request.set_draining(host, true).await,
         Operation::CancelDrain(host) => return request.set_draining(host, false).await,
@@ -166,6 +167,13 @@ pub(super) async fn run_operation(
             };
             request.change_policy(Transaction::default(), change).await?
         }
+        Operation::LockTenant { tenant, holder, expired_revision } => {
+            let lock = async || lock_tenant(context, tenant, holder, expired_revision).await;
+            return request.retry(lock).await;
+        }
+        Operation::UnlockTenant { tenant, holder } => {
+            return request.retry(async || unlock_tenant(context, tenant, holder).await).await;
+        }
         Operation::SetImageShared(image, is_shared) => {
             let change = |policy: &mut ClusterPolicy, _: &CatalogCopy, history| {
                 policy.shared_images.entry(image).or_default().set_value(is_shared, history);
@@ -215,7 +223,7 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
         Operation::SendDeleteCommand { name, .. }
         | Operation::QueueDelete { name, .. }
         | Operation::AbandonVolume { name, .. }
-        | Operation::CancelCreate(name)
+        | Operation::CancelCreate(name, _)
         | Operation::GetRecord(name)
         | Operation::CreateTenant { name, .. }
         | Operation::RemoveHost { name, .. }
@@ -226,6 +234,8 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
         | Operation::SetRebalancingPaused(_)
         | Operation::SetQuota { .. }
         | Operation::DeleteTenant(_)
+        | Operation::LockTenant { .. }
+        | Operation::UnlockTenant { .. }
         | Operation::SetImageShared(..)
         | Operation::ListIntents
         | Operation::CheckDeletion(_) => Ok(()),

@@ -108,13 +108,20 @@ async fn plan_tombstone(
     Ok(Transaction { guards, writes })
 }
 
-/// Removes a create of `name` that has no replicas yet, or the reservation of `name`.
+/// Removes a create of `name` that has no replicas yet, or the reservation of `name`. A `tenant` finds
+/// only its own creates.
 pub(super) async fn cancel_create(
     context: &Rc<Context>,
     name: &str,
+    tenant: Option<qvol_core::TenantId>,
 ) -> Result<OperationResult, Failure> {
     let (_, [create, entry]) =
         context.io.get_entries([&get_create_key(name), &get_volume_key(name)]).await?;
+    let owner =
+        create.as_ref().and_then(decode::<Intent>).and_then(|it| it.to_pending(None).tenant);
+    if tenant.is_some() && owner != tenant {
+        return Ok(Err(build_not_found_error(name)));
+    }
     let Some(entry) = create else {
         return match entry.as_ref().and_then(decode::<VolumeRecord>) {
             Some(record) if record.is_abandoned => release_name(context, name, &record).await,

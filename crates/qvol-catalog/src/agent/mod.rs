@@ -28,6 +28,7 @@ mod reporter;
 mod survey;
 mod surveyed_hosts;
 mod sync;
+mod tenant_locks;
 mod tombstones;
 mod volume;
 mod volume_index;

@@ -332,3 +332,19 @@ fn clone_whose_image_no_host_has_is_refused_also_as_a_recorded_intent() {
     assert!(cluster.list_volumes().is_empty());
     cluster.create_volume(0, "disk", &[]).unwrap();
 }
+
+#[test]
+fn a_tenant_cancels_only_its_own_pending_create() {
+    let [red, blue] = [1, 2].map(|id| Some(qvol_core::TenantId(id)));
+    let mut cluster = Cluster::new(4);
+    cluster.run_for(from_secs(3));
+    let spec = VolumeSpec { tenant: red, ..build_spec("disk", &[1, 2, 3]) };
+    cluster.start_operation(0, Operation::CreateVolumes(vec![spec]));
+    cluster.wait_until_intent_recorded();
+    cluster.kill_host(3);
+    let mut cancel =
+        |tenant| cluster.run_operation(0, Operation::CancelCreate("disk".into(), tenant));
+    assert_error(cancel(blue), IntentError::NotFound, "does not exist");
+    assert_eq!(cancel(red), Ok(OperationReply::Done));
+    assert_eq!(cluster.list_intents(), []);
+}

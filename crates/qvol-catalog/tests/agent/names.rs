@@ -32,7 +32,7 @@ impl Cluster {
     }
 
     fn release_name(&mut self) -> OperationResult {
-        self.run_operation(0, Operation::CancelCreate("disk".into()))
+        self.run_operation(0, Operation::CancelCreate("disk".into(), None))
     }
 }
 

@@ -57,7 +57,7 @@ impl Cluster {
     /// Reads the volume through host `index`, as the caller of a delete does.
     pub fn plan_delete(&mut self, index: usize, name: &str, force: bool) -> Operation {
         let Some(location) = self.list_volumes().get(name).map(VolumeRecord::get_location) else {
-            return Operation::CancelCreate(name.into());
+            return Operation::CancelCreate(name.into(), None);
         };
         let (name, call) = (name.into(), Call::Volume(location.clone(), VolumeCall::GetStatus));
         let status = match self.run_call(index, call) {

@@ -72,11 +72,11 @@ fn name_of_a_volume_on_unknown_rejoined_hosts_stays_reserved_until_they_are_remo
             cluster.run_for(CONVERGENCE_TIME);
         }
         for (removal_count, index) in (3..).zip(REJOINED_HOSTS) {
-            let result = cluster.run_operation(0, Operation::CancelCreate("disk".into()));
+            let result = cluster.run_operation(0, Operation::CancelCreate("disk".into(), None));
             assert!(matches!(result, Err(IntentError::Refused(_))), "{result:?}");
             remove_host(&mut cluster, index, removal_count).unwrap();
         }
-        cluster.run_operation(0, Operation::CancelCreate("disk".into())).unwrap();
+        cluster.run_operation(0, Operation::CancelCreate("disk".into(), None)).unwrap();
     }
 }
 

@@ -25,7 +25,7 @@ pub use directories::DiskSnapshot;
 pub use paths::PathDefect;
 use qvol_core::{
     CallResult, CatalogCopy, ConnectionId, HostInfo, Incident, NodeId, Part, Role, Settings,
-    VolumeLimits,
+    TenantId, VolumeLimits,
 };
 use qvol_storage::EngineOptions;
 pub use volumes::{Volume, VolumeIndex};
@@ -44,6 +44,8 @@ pub struct WorldOptions {
     pub seed: u64,
     pub host_count: usize,
     pub frontend_count: usize,
+    /// Of each standalone frontend, and of each new volume.
+    pub tenant: Option<TenantId>,
 
     pub storage: StorageKind,
     /// For [`StorageKind::Engine`].
@@ -65,6 +67,7 @@ impl Default for WorldOptions {
             seed: 0,
             host_count: 3,
             frontend_count: 0,
+            tenant: None,
 
             storage: StorageKind::Model,
             engine: EngineOptions::for_simulation(),
@@ -148,7 +151,7 @@ impl World {
             ..CatalogCopy::default()
         };
         let frontends = (0..options.frontend_count as u64).map(|index| Role::Frontend {
-            id: NodeId(u64::MAX - index),
+            id: NodeId::for_frontend(options.tenant, u64::MAX - index),
             preferred_controller: None,
         });
         let machines: Vec<_> = (hosts.into_iter().map(Role::Host).chain(frontends))

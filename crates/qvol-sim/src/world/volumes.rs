@@ -123,6 +123,7 @@ impl World {
             let mut config =
                 VolumeConfig::new(volume.id, volume.name.clone(), volume.size_bytes, voters);
             config.image = volume.image.clone();
+            config.tenant = self.options.tenant;
             config.limits = self.options.limits;
             config.created_unix_time = 1 + self.volumes.len() as u64;
             let namesakes = self.volumes.iter().rev().filter(|it| it.name == volume.name);

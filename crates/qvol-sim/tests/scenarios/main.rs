@@ -47,6 +47,7 @@ mod slow_members;
 mod snapshots;
 mod stalls;
 mod takeover;
+mod tenants;
 mod third_copy;
 mod tombstones;
 mod unconfirmed;

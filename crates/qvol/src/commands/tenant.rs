@@ -21,14 +21,14 @@ enum TenantCommand {
     /// Create a tenant, for `--tenant` of `qvol cert issue` and `qvol volume create`
     Create {
         name: String,
-        /// The most that the sizes of its volumes may add up to
+        /// The most that the sizes of its volumes and snapshots may add up to
         #[arg(long, value_name = "SIZE|none", default_value = "none", value_parser = parse_quota)]
         quota: QuotaRequest,
     },
     /// Change a tenant's quota
     Set {
         name: String,
-        /// The most that the sizes of its volumes may add up to
+        /// The most that the sizes of its volumes and snapshots may add up to
         #[arg(long, value_name = "SIZE|none", value_parser = parse_quota)]
         quota: QuotaRequest,
     },

@@ -123,8 +123,9 @@ fn every_route_refuses_a_tenant_or_hides_other_volumes() {
             } else {
                 let (status, body) = send("node1", "");
                 assert_reveals_nothing(&body);
+                let is_absent = status == 404 && path == "/v1/intents/create/{name}";
                 assert!(
-                    status == 403 || method == "GET" || path == "/v1/volumes",
+                    status == 403 || method == "GET" || path == "/v1/volumes" || is_absent,
                     "{method} {path}"
                 );
             }
@@ -324,16 +325,20 @@ fn hosts_ignore_a_tenants_messages_about_other_volumes() {
 #[test]
 fn a_quota_bounds_concurrent_creates_clones_and_resizes() {
     let (cluster, red) = start_tenants();
-    let success_count = thread::scope(|scope| {
-        let creates = Vec::from_iter((0..8).map(|index| {
-            let mut command = red.build_command(&format!("volume create v{index} --size 4MiB"));
-            scope.spawn(move || command.output().unwrap().status.success())
-        }));
-        creates.into_iter().map(|create| usize::from(create.join().unwrap())).sum::<usize>()
+    let (nodes, admin) = (&cluster.list_nodes(), &red.get_credentials("admin"));
+    thread::scope(|scope| {
+        for (index, node) in nodes.iter().cycle().take(9).enumerate() {
+            let request = json!({"names": [format!("v{index}")], "size_bytes": 4 << 20, "generate_names": index % 2 == 0});
+            scope.spawn(move || post_json(node, admin, "/v1/volumes", &request));
+        }
     });
-    // The commands may ask different nodes, each of which admits up to the quota.
-    assert!((3..8).contains(&success_count), "{success_count}");
-    red.run("snapshot create own first");
+    assert_eq!(cluster.run_json(&["df"])["tenants"][1]["provisioned_bytes"], 16 << 20);
+    assert_contains(&red.run_failing("snapshot create own first"), "exceed its quota");
+    let request = json!({"name": "first"});
+    let response = post_json(&nodes[0], admin, "/v1/volumes/own/snapshots", &request);
+    assert_contains(&response, "exceed its quota");
+    cluster.run(&["snapshot", "create", "own", "first"]);
+    red.run("snapshot create own first --if-not-exists");
     for line in [
         "volume create more --size 512B",
         "volume clone own/first more",
@@ -349,7 +354,7 @@ fn a_quota_bounds_concurrent_creates_clones_and_resizes() {
     cluster.run(&["tenant", "set", "red", "--quota", "1GiB"]);
     red.run("volume resize own --size 5MiB");
     let tenants = &cluster.run_json(&["df"])["tenants"];
-    assert_eq!(tenants[1]["provisioned_bytes"], (5 + 4 * success_count) << 20, "{tenants}");
+    assert_eq!(tenants[1]["provisioned_bytes"], (5 + 4 + 3 * 4) << 20, "{tenants}");
 }
 
 #[test]
@@ -400,4 +405,97 @@ fn a_tenant_that_is_created_again_does_not_revive_its_certificates() {
     run_failing_command(&mut build_nbdinfo(&old.get_tls_uri(&node, "own"), "--size"));
     assert_eq!(send_request(&node, &old.get_credentials("admin"), "GET", "/v1/volumes").0, 0);
     assert_contains(&cluster.run(&["cert", "list"]), "red (deleted)");
+}
+
+#[test]
+fn a_node_that_dies_with_a_tenants_lock_only_delays_the_next_request() {
+    let (cluster, red) = start_tenants();
+    let (node, admin) = (cluster.get_node("node1"), red.get_credentials("admin"));
+    // A silent host keeps each survey, and with it the lock, for a second.
+    cluster.control_nodes("pause", &["node3"]);
+    let request = json!({"size_bytes": 8 << 20}).to_string();
+    let mut resize = roles::build_request(&node, &admin, "PUT", "/v1/volumes/own/size");
+    resize.args(["-H", "Content-Type: application/json", "-d", &request]);
+    let _resize = cluster.spawn("resize", &mut resize);
+    let store = qvol_catalog::StoreConfig::Sqlite {
+        path: cluster.get_directory().join("store/catalog.db"),
+    };
+    let store = store.open(open_authority(&cluster).get_cluster_id()).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let is_locked = || {
+        let prefix = qvol_catalog::records::TENANT_LOCK_PREFIX.into();
+        let request =
+            qvol_catalog::StoreRequest::List { prefix, after_key: String::new(), limit: 1 };
+        !runtime.block_on(store.execute(request)).unwrap().entries.is_empty()
+    };
+    wait_until("node1 has the lock", is_locked);
+    cluster.control_nodes("kill", &["node1"]);
+    cluster.control_nodes("resume", &["node3"]);
+    red.run("volume resize own --size 9MiB");
+    wait_until("the lock is free", || !is_locked());
+}
+
+#[test]
+fn a_tenant_is_served_by_a_controller_in_another_attach_and_across_reloads() {
+    let (cluster, red) = start_tenants();
+    let host_attach = cluster.start_host_attach("host", "node1");
+    let attach = red.start_attach(&cluster, "tenant");
+    let spawn_client = |name: &str, uri: &str, commands: &[&str]| {
+        cluster.spawn(name, &mut build_qemu_io_command(uri, commands))
+    };
+    let _writers = ["own", "secret"].map(|name| {
+        let writer =
+            spawn_client(name, &host_attach.get_uri(name), &["write -P 5 0 4k", "sleep 600000"]);
+        wait_until("the controller is in the attach", || {
+            cluster.show_volume(name)["controller"]
+                .as_str()
+                .is_some_and(|it| !ALL_NODES.contains(&it))
+        });
+        writer
+    });
+    for _ in 0..2 {
+        let mut reader = Command::new("timeout");
+        run_command(reader.args([
+            "60",
+            "qemu-io",
+            "-r",
+            "-f",
+            "raw",
+            "-c",
+            "read -P 5 0 4k",
+            &attach.get_uri("own"),
+        ]));
+        let error = run_failing_command(&mut build_nbdinfo(&attach.get_uri("secret"), "--size"));
+        assert_contains(&error, "has no export named");
+        for pid in [attach.process.get_pid(), cluster.get_node("node2").pid.unwrap() as u32] {
+            cluster.run(&["reload", "--force", &pid.to_string()]);
+        }
+    }
+}
+
+#[test]
+fn tenants_outlast_a_move_and_a_wiped_store() {
+    let cluster = TestCluster::start(&["--nodes", "4"]);
+    let red = Tenant::create(&cluster, "red", "8MiB");
+    red.run("volume create own --size 4MiB --nodes node1,node2,node3");
+    cluster.create_volume("secret", "4MiB", &[]);
+    cluster.run(&["volume", "move", "own", "--from", "node1", "--to", "node4"]);
+    cluster.run_dev(&["down"]);
+    for entry in fs::read_dir(cluster.get_directory().join("store")).unwrap() {
+        fs::remove_file(entry.unwrap().path()).unwrap();
+    }
+    cluster.run_dev(&["up"]);
+    let attach = red.start_attach(&cluster, "attach");
+    run_qemu_io(&attach.get_uri("own"), &["write -P 9 0 4k", "read -P 9 0 4k"]);
+    run_failing_command(&mut build_nbdinfo(&attach.get_uri("secret"), "--size"));
+    assert_reveals_nothing(&red.run("volume list"));
+    red.run("volume create second --size 4MiB");
+    assert_contains(&red.run_failing("volume create third --size 4MiB"), "exceed its quota");
+    for node in cluster.list_nodes() {
+        // The status page shows this response.
+        let admin = red.get_credentials("admin");
+        let (status, body) = send_request(&node, &admin, "GET", "/v1/status/recent");
+        assert_eq!(status, 200);
+        assert_reveals_nothing(&body);
+    }
 }

@@ -82,7 +82,7 @@ Counters in an instrumented build showed that periodic messages alone saturate t
 second to about 160 peers, nearly each in its own packet, and has 53 ms of CPU a second. A packet cost about 90 µs. Each query for a volume also cut an idle lease short, which cost three more
 packets, and each refused dial computed a key share. With 50 nodes, 57e7f63 took twice the CPU of 0.1.0, a third of it on the shard's thread.
 
-A host with 16 peers and a scheduling delay of 3 ms is now *overloaded* for 10 s. [The architecture](../../docs/architecture.md#timeouts) lists what it leaves out. That replaces the halved
+A host with 16 peers and a scheduling delay of 3 ms is now *overloaded* for 10 s. [The manual](../../docs/timeouts.md#overloaded-hosts) lists what it leaves out. That replaces the halved
 leases of a mass outage. After a pause, a round serves several turns of idle leases, which could otherwise expire. A dial starts its handshake only once TCP has connected.
 
 Tests: `overloaded_hosts` in `qvol-sim`. They were not run against the old code.

@@ -1,5 +1,5 @@
 //! The images of one disk. Each is an ordinary tree of the storage, with a record.
-//! `docs/architecture.md` states the rules, and `journal/images.md` the reasons.
+//! `docs/protocol.md` states the rules, and `journal/images.md` the reasons.
 
 mod chunks;
 mod fetch;

@@ -407,16 +407,39 @@ fn a_tenant_that_is_created_again_does_not_revive_its_certificates() {
     assert_contains(&cluster.run(&["cert", "list"]), "red (deleted)");
 }
 
+fn build_resize(node: &NodeInfo, directory: &Path, name: &str, size_bytes: u64) -> Command {
+    let mut command =
+        roles::build_request(node, directory, "PUT", &format!("/v1/volumes/{name}/size"));
+    let body = json!({"size_bytes": size_bytes}).to_string();
+    command.args(["-H", "Content-Type: application/json", "-d", &body]);
+    command
+}
+
+#[test]
+fn two_nodes_do_not_both_grant_the_rest_of_a_quota() {
+    let (cluster, red) = start_tenants();
+    red.run("volume create second --size 4MiB");
+    let admin = red.get_credentials("admin");
+    let resizes = [("node1", "own"), ("node2", "second")]
+        .map(|(node, name)| build_resize(&cluster.get_node(node), &admin, name, 12 << 20));
+    // A silent host puts a second between each node's reading of the sizes and its resize.
+    cluster.control_nodes("pause", &["node3"]);
+    let responses = thread::scope(|scope| {
+        let threads = resizes.map(|mut resize| scope.spawn(move || run_command(&mut resize)));
+        threads.map(|thread| thread.join().unwrap()).concat()
+    });
+    cluster.control_nodes("resume", &["node3"]);
+    assert_eq!(responses.matches("exceed its quota").count(), 1, "{responses}");
+    assert_eq!(cluster.run_json(&["df"])["tenants"][1]["provisioned_bytes"], 16 << 20);
+}
+
 #[test]
 fn a_node_that_dies_with_a_tenants_lock_only_delays_the_next_request() {
     let (cluster, red) = start_tenants();
     let (node, admin) = (cluster.get_node("node1"), red.get_credentials("admin"));
     // A silent host keeps each survey, and with it the lock, for a second.
     cluster.control_nodes("pause", &["node3"]);
-    let request = json!({"size_bytes": 8 << 20}).to_string();
-    let mut resize = roles::build_request(&node, &admin, "PUT", "/v1/volumes/own/size");
-    resize.args(["-H", "Content-Type: application/json", "-d", &request]);
-    let _resize = cluster.spawn("resize", &mut resize);
+    let _resize = cluster.spawn("resize", &mut build_resize(&node, &admin, "own", 8 << 20));
     let store = qvol_catalog::StoreConfig::Sqlite {
         path: cluster.get_directory().join("store/catalog.db"),
     };

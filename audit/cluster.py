@@ -29,6 +29,8 @@ SETTINGS = ["wal_size=16MiB", f"replace_delay={REPLACE_DELAY_SECONDS}s"]
 class Cluster:
     def __init__(self, binary: Path, directory: Path, network: Network | None) -> None:
         self.binary = binary
+        # What each process runs, and starts again with. `binary` runs the commands.
+        self.installed_binaries = dict.fromkeys(FRONTENDS, binary)
         self.directory = directory
         self.network = network
         self.environment = os.environ | {"QVOL_CONFIG": str(directory / "qvol.toml")}
@@ -37,8 +39,10 @@ class Cluster:
         self.volumes: list[str] = []
         self.nodes: dict[str, Any] = {}
 
-    def run_command(self, *arguments: str, group_id: int | None = None) -> str:
-        command = [str(self.binary), *arguments]
+    def run_command(
+        self, *arguments: str, group_id: int | None = None, binary: Path | None = None
+    ) -> str:
+        command = [str(binary or self.binary), *arguments]
         result = subprocess.run(
             command,
             env=self.environment,
@@ -126,6 +130,10 @@ class Cluster:
         }
         return {name: pid for name, pid in pids.items() if pid}
 
+    def read_binary(self, frontend: str) -> Path:
+        """Returns the kernel's link to the program that `frontend` runs."""
+        return Path(f"/proc/{self.get_pids()[frontend]}/exe")
+
     def get_group_id(self, frontend: str) -> int | None:
         return GROUP_IDS.get(frontend) if self.network else None
 
@@ -154,7 +162,14 @@ class Cluster:
         return list(self.get_data_directory(node).rglob("*"))
 
     def start_node(self, node: str) -> None:
-        self.run_command("dev", "node", "start", node, group_id=self.get_group_id(node))
+        self.run_command(
+            "dev",
+            "node",
+            "start",
+            node,
+            group_id=self.get_group_id(node),
+            binary=self.installed_binaries[node],
+        )
 
     @contextmanager
     def run_store(self) -> Iterator[None]:

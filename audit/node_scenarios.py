@@ -97,10 +97,15 @@ def restart_in_place(nemesis: Nemesis, volume: str) -> None:
 
 def kill_during_restart(nemesis: Nemesis, volume: str) -> None:
     """Kills a node as soon as it logs a step of its planned restart."""
-    cluster, node = nemesis.cluster, nemesis.frontends[nemesis.writers[volume]]
+    node = nemesis.frontends[nemesis.writers[volume]]
     if node not in nemesis.killable_nodes:
         node = nemesis.choose_killable_member(volume)
-    step = nemesis.generator.choice(RESTART_STEPS)
+    kill_at_restart_step(nemesis, node, nemesis.generator.choice(RESTART_STEPS))
+
+
+def kill_at_restart_step(nemesis: Nemesis, node: str, step: str) -> bool:
+    """Returns whether `node` had logged `step` before the kill."""
+    cluster = nemesis.cluster
     nemesis.log_note(f"  kill {node} after {step!r}")
     log_path = Path(cluster.get_node_statuses()[node]["log_file"])
     pid, deadline = cluster.get_pids()[node], time.monotonic() + 10
@@ -108,11 +113,12 @@ def kill_during_restart(nemesis: Nemesis, volume: str) -> None:
     with log_path.open() as log, ThreadPoolExecutor(1) as executor:
         log.read()
         executor.submit(cluster.try_command, "reload", "--force", str(pid))
-        while step not in log.read() and time.monotonic() < deadline:
+        while not (has_logged := step in log.read()) and time.monotonic() < deadline:
             time.sleep(0.0002)
         os.kill(pid, signal.SIGKILL)
     cluster.run_command("dev", "node", "kill", node)
     nemesis.hold_faults(1)
+    return has_logged
 
 
 def lose_majority(nemesis: Nemesis, volume: str) -> None:

@@ -36,6 +36,7 @@ from scenarios import (
     PROCESS_SCENARIOS,
     Scenario,
 )
+from upgrade_scenarios import roll_upgrade
 
 WRITER_FRONTENDS = {"v1": "node1", "v2": "attach1", "v3": "node4", "v4": "attach2"}
 STORE_FAULTS = ["kill", "stall", "flap", "restore"]
@@ -79,6 +80,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--size", default="16MiB", help="of each recorded volume")
     parser.add_argument("--scenario", help="run only the scenario of this name")
     parser.add_argument(
+        "--upgrade-from",
+        type=Path,
+        metavar="BINARY",
+        help="start with this earlier qvol, and run only a rolling upgrade and its rollback",
+    )
+    parser.add_argument(
         "--soak",
         action="store_true",
         help="keep the store down throughout, and fail on a leak in node1, node2 or `qvol attach`",
@@ -97,7 +104,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     if arguments.jobs is None:
-        is_single = arguments.seconds or arguments.scenario or arguments.soak
+        is_single = (
+            arguments.seconds
+            or arguments.scenario
+            or arguments.soak
+            or arguments.upgrade_from
+        )
         job_count = len(os.sched_getaffinity(0)) // CORES_PER_JOB
         arguments.jobs = (
             1 if is_single else min(max(job_count, 1), MAX_DEFAULT_JOB_COUNT)
@@ -172,6 +184,9 @@ def run_scenarios(nemesis: Nemesis, arguments: argparse.Namespace) -> None:
             set_limit(nemesis, volume, arguments.iops, 0)
     nemesis.wait_for_health()
 
+    if arguments.upgrade_from:
+        roll_upgrade(nemesis, arguments.binary.resolve())
+        return
     scenarios = list_scenarios(arguments)
     deadline = time.monotonic() + arguments.seconds
     while True:
@@ -223,7 +238,8 @@ def main() -> None:
     directory = Path(tempfile.mkdtemp(prefix="qvol-audit-"))
     print(f"seed {arguments.seed}; the record and logs are in {directory}", flush=True)
     network = Network(GROUP_IDS.values()) if arguments.in_namespace else None
-    cluster = Cluster(arguments.binary.resolve(), directory / "cluster", network)
+    first_binary = (arguments.upgrade_from or arguments.binary).resolve()
+    cluster = Cluster(first_binary, directory / "cluster", network)
     record_path, resources_path = (
         directory / "record.jsonl",
         directory / "resources.jsonl",

@@ -125,7 +125,7 @@ impl Context {
         }
         if to == self.id.into() {
             self.loopback.push_back(message);
-        } else {
+        } else if message.get_relayed_config().is_none_or(|it| self.settings.supports_config(it)) {
             if message.get_channel() == Channel::Data {
                 self.send_deferred(to);
             }

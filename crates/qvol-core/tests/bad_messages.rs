@@ -5,8 +5,7 @@ use std::{sync::Arc, time::Duration};
 use qvol_core::*;
 use qvol_testing::{Node, NodeOptions};
 
-#[test]
-fn two_configs_with_one_version_cause_no_message_loop() {
+fn start_node() -> Node<MemoryStorage> {
     let host = HostInfo::new("host".into(), String::new());
     let options = NodeOptions {
         role: Role::Host(host),
@@ -16,7 +15,12 @@ fn two_configs_with_one_version_cause_no_message_loop() {
         catalog: CatalogCopy::default(),
         evidence: Default::default(),
     };
-    let mut node = Node::new(options, MemoryStorage::default()).unwrap();
+    Node::new(options, MemoryStorage::default()).unwrap()
+}
+
+#[test]
+fn two_configs_with_one_version_cause_no_message_loop() {
+    let mut node = start_node();
     let build_config = |replica_id| {
         let voter = Member::new(ReplicaId(replica_id), NodeId(1));
         let config = VolumeConfig::new(VolumeId(1), "disk".into(), 4096, vec![voter]);
@@ -37,4 +41,21 @@ fn two_configs_with_one_version_cause_no_message_loop() {
         }
     }
     assert!(request_count > 0);
+}
+
+/// The copy of a node below the config's level has lost its later fields.
+#[test]
+fn a_config_above_the_own_feature_level_is_not_passed_on() {
+    for (feature_level, expected_count) in [(MAX_FEATURE_LEVEL, 1), (MAX_FEATURE_LEVEL + 1, 0)] {
+        let mut node = start_node();
+        let voters = vec![Member::new(ReplicaId(1), NodeId(1))];
+        let config = VolumeConfig::new(VolumeId(1), "disk".into(), 4096, voters);
+        let config = Arc::new(VolumeConfig { feature_level, ..config });
+        let location = Location { config, is_committed: true, has_controller: true };
+        node.handle_message(NodeId(1), Message::Location(location));
+        node.handle_message(NodeId(2), Message::Locate(VolumeId(1)));
+        let locations = std::iter::from_fn(|| node.pop_event())
+            .filter(|event| matches!(event, Event::Send { message: Message::Location(_), .. }));
+        assert_eq!(locations.count(), expected_count);
+    }
 }

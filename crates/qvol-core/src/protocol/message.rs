@@ -187,6 +187,16 @@ impl Message {
         }
     }
 
+    /// Returns the config that the sender may have from another node, and that a pending replica or a
+    /// tombstone may store. A sender below its feature level has dropped its later fields.
+    pub(crate) fn get_relayed_config(&self) -> Option<&VolumeConfig> {
+        match self {
+            Self::Location(location) => Some(&location.config),
+            Self::ToFrontend(_, ControllerMessage::Status(status)) => Some(&status.config),
+            _ => None,
+        }
+    }
+
     /// Returns the approximate encoded size, for queue limits and simulated links.
     pub fn estimate_bytes(&self) -> usize {
         const HEADER_BYTES: usize = 64;

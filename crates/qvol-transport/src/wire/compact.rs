@@ -2,7 +2,8 @@
 //! its body is postcard: the fields in the order of the table below.
 //!
 //! A row grows only at its end. A reader ignores bytes after the fields that it knows, and reads the
-//! fields that the writer did not know as zero, false, `None` or empty. Any other change, also inside a
+//! fields that the writer did not know as zero, false, `None` or empty. An enum also grows at its end,
+//! and a reader skips a frame with a variant that it does not know. Any other change, also inside a
 //! field's type, needs a new kind.
 
 use std::io::Write;
@@ -89,12 +90,16 @@ pub(super) fn write_frame(
     }
 }
 
-/// Returns `None` if `kind` is unknown.
+/// Returns `None` if `kind` or a variant in `body` is unknown.
 pub(super) fn decode_frame(kind: u16, body: &[u8]) -> Result<Option<Frame>, ConnectionError> {
     Ok(match kind {
         PING_KIND => Some(Frame::Ping),
         PONG_KIND => Some(Frame::Pong { ping_count: decode_fields(body)? }),
-        _ => decode_message(kind, body)?.map(Frame::Message),
+        _ => match decode_message(kind, body) {
+            // Postcard reports a variant of a later release in this way.
+            Err(Error::SerdeDeCustom) => None,
+            result => result?.map(Frame::Message),
+        },
     })
 }
 

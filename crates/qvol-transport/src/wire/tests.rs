@@ -26,7 +26,7 @@ fn oversized_frame_is_refused_at_its_header() {
     }
 }
 
-fn encode_frame(frame: &Frame) -> Vec<u8> {
+pub(super) fn encode_frame(frame: &Frame) -> Vec<u8> {
     let mut output = Vec::new();
     frame.write(&mut output).unwrap();
     output.split_off(size_of::<u32>())
@@ -98,6 +98,14 @@ fn later_release_may_add_kinds_variants_and_named_fields() {
     assert_eq!(decode_later(extended).unwrap(), Some(expected));
     assert_eq!(decode_later(LaterFrame::LaterVariant { later_field: 1 }).unwrap(), None);
     assert_eq!(Frame::decode(&[255, 255, 1, 2, 3]).unwrap(), None);
+}
+
+#[test]
+fn compact_frame_with_a_later_variant_is_skipped() {
+    let mut payload = encode_frame(&build_append(true));
+    // The first field is the sender's `Part`.
+    payload[size_of::<u16>()] = 100;
+    assert_eq!(Frame::decode(&payload).unwrap(), None);
 }
 
 #[test]

@@ -403,3 +403,18 @@ impl Intent {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qvol_testing::{get_golden_path, golden::check_json};
+
+    use super::*;
+
+    #[test]
+    fn stored_records_match_their_golden_bytes() {
+        check_json::<Identity>(get_golden_path!("identity"));
+        check_json::<VolumeRecord>(get_golden_path!("volume-record"));
+        check_json::<HostReport>(get_golden_path!("host-report"));
+        check_json::<Intent>(get_golden_path!("intent"));
+    }
+}

@@ -1,5 +1,6 @@
 //! What the tests of several crates share.
 
+pub mod golden;
 mod node;
 
 use std::{env, process::Command, thread};

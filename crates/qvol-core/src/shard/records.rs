@@ -183,3 +183,20 @@ impl Records {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qvol_testing::{get_golden_path, golden::check_json};
+
+    use super::*;
+
+    #[test]
+    fn stored_records_match_their_golden_bytes() {
+        check_json::<NodeRecord>(get_golden_path!("node-record"));
+        check_json::<Vec<crate::WitnessedStamp>>(get_golden_path!("witness-record"));
+        check_json::<ReplicaRecord>(get_golden_path!("replica-record"));
+        check_json::<ImageRecord>(get_golden_path!("image-record"));
+        // A tombstone is a config and this.
+        check_json::<super::super::tombstones::Settlement>(get_golden_path!("settlement"));
+    }
+}

@@ -22,7 +22,7 @@ use crate::{
 const MAX_FORGOTTEN_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Settlement {
+pub(super) struct Settlement {
     /// Orders the tombstones of one disk by age.
     sequence: u64,
     /// The replicas that may still exist.

@@ -61,3 +61,14 @@ pub(super) fn decode_records(mut bytes: &[u8]) -> Option<CatalogCopy> {
     }
     Some(catalog)
 }
+
+#[cfg(test)]
+mod tests {
+    use qvol_testing::{get_golden_path, golden::check_cbor};
+
+    /// A change contains a whole catalog.
+    #[test]
+    fn cached_catalog_matches_its_golden_bytes() {
+        check_cbor::<super::CatalogChange>(get_golden_path!("catalog-change"));
+    }
+}

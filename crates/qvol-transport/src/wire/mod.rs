@@ -4,6 +4,8 @@
 
 mod compact;
 mod decoder;
+#[cfg(test)]
+mod golden;
 mod hello;
 #[cfg(test)]
 mod tests;

@@ -125,51 +125,29 @@ impl Inheritance {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use qvol_testing::{get_golden_path, golden};
 
-    use minicbor::{Decoder, data::Type};
-
-    use super::*;
+    use super::{
+        super::control::{Outcome, Request},
+        *,
+    };
 
     /// The memory file of a node with a guest, a TCP writer in the middle of a write, a fenced client,
     /// a departure and two handshakes. Never replace it once a release writes this format.
     const GOLDEN_STATE: &[u8] = include_bytes!("../../../tests/fixtures/restart-state-1.cbor");
 
-    fn take_item<'a>(decoder: &mut Decoder<'a>) -> &'a [u8] {
-        let start = decoder.position();
-        decoder.skip().unwrap();
-        &decoder.input()[start..decoder.position()]
-    }
-
-    /// Returns each scalar of the CBOR `item`, after the keys and indexes that lead to it.
-    fn list_scalars(item: &[u8], path: &str) -> BTreeSet<String> {
-        let mut decoder = Decoder::new(item);
-        let is_map = match decoder.datatype().unwrap() {
-            Type::Map | Type::MapIndef => decoder.map().map(|_| true).unwrap(),
-            Type::Array | Type::ArrayIndef => decoder.array().map(|_| false).unwrap(),
-            _ => return [format!("{path} = {}", item.escape_ascii())].into(),
-        };
-        let mut scalars = BTreeSet::new();
-        for index in 0.. {
-            if decoder.datatype().unwrap_or(Type::Break) == Type::Break {
-                break;
-            }
-            let key = match is_map {
-                true => take_item(&mut decoder).escape_ascii().to_string(),
-                false => format!("{index}"),
-            };
-            scalars.extend(list_scalars(take_item(&mut decoder), &format!("{path}/{key}")));
-        }
-        scalars
-    }
-
-    /// The previous release ignores new fields, and needs all of its own.
     #[test]
     fn the_golden_state_decodes_and_keeps_every_field() {
         let state: State = minicbor_serde::from_slice(GOLDEN_STATE).unwrap();
-        let actual = list_scalars(&minicbor_serde::to_vec(&state).unwrap(), "");
-        let expected = list_scalars(GOLDEN_STATE, "");
-        assert!(expected.iter().any(|it| it.contains("partial_write") && it.contains("cookie")));
-        assert_eq!(Vec::from_iter(expected.difference(&actual)), Vec::<&String>::new());
+        assert!(GOLDEN_STATE.escape_ascii().to_string().contains("cookie"));
+        golden::check_scalars(GOLDEN_STATE, &golden::encode_cbor(&state)).unwrap();
+    }
+
+    /// The `qvol reload` of one release asks a process of another.
+    #[test]
+    fn the_state_and_the_control_lines_match_their_golden_bytes() {
+        golden::check_cbor::<State>(get_golden_path!("restart-state"));
+        golden::check_json::<Request>(get_golden_path!("restart-request"));
+        golden::check_json::<Outcome>(get_golden_path!("restart-outcome"));
     }
 }

@@ -143,7 +143,7 @@ impl Message {
                 true
             }
             Self::NamesChecked(answer) => {
-                answer.rivals.retain(|(_, location)| location.tenant == own);
+                answer.conflicts.retain(|(_, location)| location.tenant == own);
                 true
             }
             Self::StoredNameFound { stored, .. } => {

@@ -112,11 +112,11 @@ impl Gateway {
     fn answer_broadcast_checks(&mut self, batch: &BroadcastBatch) {
         let checks = batch.iter().flat_map(|(broadcast, _)| broadcast.list_checks());
         let host_count = self.context.directory.get_catalog().hosts.len();
-        for (check, rival) in self.find_rivals(checks) {
+        for (check, rival) in self.find_conflicts(checks) {
             for (broadcast, _) in batch.iter().filter(|(it, _)| it.list_checks().contains(check)) {
-                let Some((asker, _)) = broadcast.checks else { continue };
-                let rivals = vec![(check.clone(), rival.clone())];
-                let answer = NameCheckAnswer { asker, token: None, rivals, host_count };
+                let Some((requester, _)) = broadcast.checks else { continue };
+                let conflicts = vec![(check.clone(), rival.clone())];
+                let answer = NameCheckAnswer { requester, token: None, conflicts, host_count };
                 self.context.send(broadcast.origin, Message::NamesChecked(answer));
             }
         }

@@ -158,15 +158,15 @@ impl Gateway {
         }
     }
 
-    /// `asker` is this host, or a standalone frontend that is connected to it.
+    /// `requester` is this host, or a standalone frontend that is connected to it.
     pub(super) fn broadcast_checks_for(
         &mut self,
-        asker: NodeId,
+        requester: NodeId,
         checks: Vec<NameCheck>,
         is_early: bool,
     ) {
         let (origin, token) = (self.context.id, self.context.allocate_token());
-        let checks = Some((asker, checks));
+        let checks = Some((requester, checks));
         let broadcast = Broadcast {
             origin,
             token,
@@ -195,14 +195,14 @@ impl Gateway {
     }
 
     /// Returns the volumes of this host's replicas and listings that may own a name of `checks`.
-    pub(super) fn find_rivals<'a>(
+    pub(super) fn find_conflicts<'a>(
         &self,
         checks: impl Iterator<Item = &'a NameCheck>,
     ) -> Vec<(&'a NameCheck, VolumeLocation)> {
         let catalog = self.context.directory.get_catalog();
         let mut own_configs = Vec::from_iter(self.list_own_configs());
         own_configs.sort_unstable_by_key(|config| &config.name);
-        let mut rivals = Vec::new();
+        let mut conflicts = Vec::new();
         for check in checks {
             let start = own_configs.partition_point(|config| config.name < check.name);
             let configs = own_configs[start..].iter().take_while(|it| it.name == check.name);
@@ -215,30 +215,30 @@ impl Gateway {
                 catalog.is_rival(check, it)
                     && self.context.routes.get(it.volume).is_none_or(|route| !route.is_deleted)
             });
-            rivals.extend(found.map(|location| (check, location)));
+            conflicts.extend(found.map(|location| (check, location)));
         }
-        rivals
+        conflicts
     }
 
     pub(super) fn answer_name_checks(&mut self, from: NodeId, token: u64, checks: &[NameCheck]) {
         if checks.is_empty() {
             return;
         }
-        let rivals = self.find_rivals(checks.iter());
+        let conflicts = self.find_conflicts(checks.iter());
         let answer = NameCheckAnswer {
-            asker: from,
+            requester: from,
             // A disk that is not open may hold a rival.
             token: self.shards.are_all_open().then_some(token),
-            rivals: rivals.into_iter().map(|(check, rival)| (check.clone(), rival)).collect(),
+            conflicts: conflicts.into_iter().map(|(check, rival)| (check.clone(), rival)).collect(),
             host_count: self.context.directory.get_catalog().hosts.len(),
         };
         self.context.send(from, Message::NamesChecked(answer));
     }
 
     pub(super) fn handle_name_check_answer(&mut self, from: NodeId, answer: NameCheckAnswer) {
-        if answer.asker != self.context.id {
-            if answer.asker.is_frontend() {
-                self.context.send(answer.asker, Message::NamesChecked(answer));
+        if answer.requester != self.context.id {
+            if answer.requester.is_frontend() {
+                self.context.send(answer.requester, Message::NamesChecked(answer));
             }
             return;
         }
@@ -250,7 +250,7 @@ impl Gateway {
         if answer.host_count > self.context.directory.get_catalog().hosts.len() {
             self.pull_catalog(from);
         }
-        for (check, rival) in answer.rivals {
+        for (check, rival) in answer.conflicts {
             self.lookups.record_rival(&check, &rival);
         }
     }

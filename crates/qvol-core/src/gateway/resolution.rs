@@ -114,7 +114,7 @@ pub(crate) struct Resolution {
     /// The early round before that of `check`, whose result serves until it expires.
     previous_round: Option<u64>,
     /// Each checked volume, with another that a host has named as a possible owner.
-    rivals: BTreeSet<(VolumeId, VolumeId)>,
+    conflicts: BTreeSet<(VolumeId, VolumeId)>,
     /// The volume that has passed the check for the handshakes that are resolved again.
     checked_volume: Option<VolumeId>,
     lookup: NameLookup,
@@ -146,7 +146,7 @@ impl Resolution {
     }
 
     pub fn record_rival(&mut self, checked_volume: VolumeId, rival: VolumeLocation) {
-        self.rivals.insert((checked_volume, rival.volume));
+        self.conflicts.insert((checked_volume, rival.volume));
         self.add_hint(rival);
     }
 
@@ -280,7 +280,7 @@ impl Resolution {
             && NameChecks::is_broadcast(context)
             && let Some(&volume) = candidates.keys().next()
         {
-            // Without the config's details, the hosts name more rivals, and `has_other_owner` filters them.
+            // Without the config's details, the hosts name more conflicts, and `has_other_owner` filters them.
             let name = self.selector.name.clone();
             let check = NameCheck { name, volume, created_unix_time: 0, predecessors: Vec::new() };
             self.check_name(context, check, true, checks);
@@ -361,7 +361,7 @@ impl Resolution {
                     && (it.created_unix_time > config.created_unix_time
                         || stored_owner != Some(config.volume))
             };
-            let is_found_owner = self.rivals.contains(&(config.volume, other))
+            let is_found_owner = self.conflicts.contains(&(config.volume, other))
                 && config.recovered_from != Some(other)
                 && self.found.get(&other).is_some_and(is_owner);
             is_found_owner || catalog.is_name_owned_by(config, stored_owner, other, source)

@@ -87,11 +87,11 @@ impl From<&VolumeConfig> for NameCheck {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NameCheckAnswer {
     /// A host passes the answer on to the standalone frontend that it has broadcast for.
-    pub asker: NodeId,
+    pub requester: NodeId,
     /// Of the [`crate::Message::CheckNames`] that this answers in full.
     pub token: Option<u64>,
     /// The volumes that may own a name instead.
-    pub rivals: Vec<(NameCheck, VolumeLocation)>,
+    pub conflicts: Vec<(NameCheck, VolumeLocation)>,
     /// How many hosts the sender knows.
     pub host_count: usize,
 }

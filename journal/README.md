@@ -16,7 +16,6 @@ the [manual](../README.md#documentation) describes the present.
 - [Controllers in `qvol attach`, and early failover](controllers-in-attach.md)
 - [The cost of an idle node](idle-leases.md)
 - [Closing the known limits](known-limits.md)
-- [Images: how a snapshot reaches the disks of its clones](images.md)
 
 ## The writer role and NBD
 
@@ -57,12 +56,13 @@ the [manual](../README.md#documentation) describes the present.
 - [A failed write means absence, never doubt](failed-writes-mean-absence.md)
 - [The data files are in an immutable directory](pinned-directory.md)
 
-## Snapshots
+## Snapshots and clones
 
 - [The protocol of snapshots](snapshot-protocol.md)
 - [Snapshot layers in one tree](snapshot-layers.md)
 - [Backups through QEMU's tools](snapshot-backups.md)
 - [Clones on images](clones.md)
+- [Images: how a snapshot reaches the disks of its clones](images.md)
 
 ## Catalog and names
 
@@ -71,7 +71,6 @@ the [manual](../README.md#documentation) describes the present.
 - [One policy record for drains, removals and revocations](cluster-policy.md)
 - [The cluster view: ask the hosts, not the store](cluster-view.md)
 - [Finding a volume whose hints are all wrong](finding-volumes.md)
-- [A generated name needs no store](creates-without-the-store.md)
 - [Deciding that a name does not exist](name-lookups.md)
 - [A name is given on evidence, and its loss is stored with the volume](name-owners.md)
 - [A generated name needs no store](creates-without-the-store.md)
@@ -104,6 +103,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Using more cores for one host's guests](io-threads.md)
 - [CPU and latency of the data path, outside the storage engine](data-path.md)
 - [The controller's CPU](controller-cpu.md)
+- [The shard's CPU](shard-cpu.md)
 - [CPU of the NBD frontend, and the slowest kinds of request](frontend-cpu.md)
 - [Reads, partial writes and a node's memory](read-path.md)
 - [A node's memory budget](memory-budget.md)
@@ -119,7 +119,6 @@ the [manual](../README.md#documentation) describes the present.
 - [The planned restart](planned-restart.md)
 - [Rebalancing](rebalancing.md)
 - [The rate of a rebuild](rebuild-rate.md)
-- [The shard's CPU](shard-cpu.md)
 - [The local cluster: addresses, processes and readiness](local-cluster.md)
 
 ## Measurements

@@ -313,7 +313,7 @@ queue. A replica stays unverified until a lease reports progress, which needs th
 
 | Change | Verdict |
 |---|---|
-| Splits, renames and shared helpers in the simulator and the process tests | As strict or stricter. The assertions that `node_process.rs` dropped remain in `nbd_clients.rs` |
+| Splits, renames and shared functions in the simulator and the process tests | As strict or stricter. The assertions that `node_process.rs` dropped remain in `nbd_clients.rs` |
 | The flooded disk's test asks `has_credit` before it appends; the reserve's test left with the reserve | As strict: the same assertions, and the caller does the same |
 | New: `slow_disk.rs`, `silent_peers.rs`, the member's last batch | Sound. The large writers of `slow_disk.rs` are at depth 1, hence finding 26 |
 | New: `overload.rs`, whose limit went from 1.2 to 1.3 after a measurement of 1.19 | Accepted: it had not failed, and the builds without a fix give 1.73 or more |

@@ -85,3 +85,16 @@ Any volume that stays out of step recreates the fault.
 behind the reads' data, which caused an early failover. The controller now sends a status when a late read waits for its round, and 24 variants pass.
 
 `resync_admission_protects_bystanders` is still sensitive: seeds 1 to 4 gave 2.94, 3.14, 3.10 and 3.06 against its limit of 3.
+
+## The thresholds of 0.3.0
+
+A member *holds* a volume while writes wait for its buffer, and a quorum of the others has credit and has committed every entry. The cause may be its
+link, disk or CPU. It is the bottleneck once a write has waited 15 ms in the controller, and the holds exceed what the quorum's own work explains by 10 ms.
+
+| The quorum | Each millisecond of its work explains holds of |
+|---|---|
+| Serves one volume with a backlog | Its write latency divided by 6 ms, and 4 ms at most. So beside a loaded quorum, a member may be up to five times slower |
+| Serves more such volumes, which take turns at the member. Those of other nodes count if they queue at its disk | 1 to 4 ms more for each, depending on that latency. Each also adds 10 ms of tolerance |
+
+In the simulator, one guest with 1 MiB writes at depth 16 waits at most 100 ms for a link, disk or CPU that is 2 to 10,000 times slower, against 28 ms without a fault.
+Four such guests on one node wait up to 0.3 s for a slow link, against 0.11 s. `cargo test -p qvol-sim --test scenarios bottlenecks -- --nocapture` prints each figure.

@@ -49,7 +49,18 @@ Tombstones free space and names. A create that needs no store must keep that: on
 
 ## What measuring and testing found
 
-The figures are in [the docs](../docs/deletion.md#measured).
+The figures come from `benchmarks/one_machine/churn.py`. One run each, with debug builds, on tmpfs, on a 32-core VM whose other work kept its load average between 30 and 115. Eight clients create and delete,
+and a guest of another volume makes 500 writes a second. The rate and its longest wait are those of a round of 12,000 deletes, or 4,000 for 0.2.0, which ran at a lower priority.
+
+| | This version, 12,000 deleted | 132,000 deleted | 0.2.0 (mapped), 44,000 deleted | That cluster after the upgrade |
+|---|---|---|---|---|
+| Creates and deletes a second | 338 | 224 (201 to 369 in all rounds) | 37 | |
+| The guest's longest wait | 26 ms | 58 ms (114 ms in all rounds) | 378 ms | |
+| A node's anonymous memory | 63 MiB | 97 MiB, and 70 MiB once idle | 193 MiB | 137 MiB, and 52 to 79 MiB after a restart |
+| Its data directory, with a WAL of 64 MiB | 176 MiB | 176 MiB | 312 MiB | 328 MiB, and 206 MiB once its spare space is punched |
+| Tombstones on a disk, and in the store | 3,104 and 8,186 | 2,372 and 4,407 | 44,000 and 44,000 | 2,048 and 4,096, after 10 s |
+| The SQLite file, with up to two minutes of history | 12 MiB | 43 MiB, and 40 MiB from 48,000 on | 15 MiB | 15 MiB |
+| Two nodes restart, until healthy | | 0.5 s | | 0.8 s. The upgrade's start took 3.7 s |
 
 - **Bounding the tombstones alone gave 72 to 132 deletes a second**, with the gateway's thread at 84% of a core. Each delete fetched three whole host statuses, with every live config and
   2,048 ids. Asking only for the one name gave 201 to 369. The machine's load differed between those runs, so the ratio is rough.

@@ -11,10 +11,12 @@ use std::{
     io,
     ops::ControlFlow,
     os::fd::AsRawFd,
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::{
         Condvar, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    thread,
     time::{Duration, Instant},
 };
 
@@ -60,21 +62,24 @@ impl Limits {
 pub(crate) struct Lendable<A> {
     pub event_loop: EventLoop,
     pub actor: A,
-    /// Set once the loop has ended.
-    result: Option<io::Result<()>>,
+    /// Set once the loop has ended. A panic ends it on any thread, since it leaves the state invalid.
+    result: Option<thread::Result<io::Result<()>>>,
 }
 
 impl<A: Actor> Lendable<A> {
     /// Waits for input if `may_wait`, and then runs one iteration.
     fn run_once(&mut self, may_wait: bool) {
-        let result = match may_wait {
-            true => self.event_loop.wait_for_input(self.actor.get_poll_time(), None),
-            false => self.event_loop.collect_events(Duration::ZERO),
+        let run = || {
+            let result = match may_wait {
+                true => self.event_loop.wait_for_input(self.actor.get_poll_time(), None),
+                false => self.event_loop.collect_events(Duration::ZERO),
+            };
+            match result {
+                Ok(()) => self.event_loop.run_iteration(&mut self.actor).break_value().map(Ok),
+                Err(error) => Some(Err(error)),
+            }
         };
-        self.result = match result {
-            Ok(()) => self.event_loop.run_iteration(&mut self.actor).break_value().map(Ok),
-            Err(error) => Some(Err(error)),
-        };
+        self.result = catch_unwind(AssertUnwindSafe(run)).transpose();
     }
 }
 
@@ -132,7 +137,7 @@ impl<A: Actor> Exchange<A> {
                 self.is_lent.store(false, Relaxed);
             }
             if let Some(result) = gateway.result {
-                return (gateway.actor, result);
+                return (gateway.actor, result.unwrap_or_else(|payload| resume_unwind(payload)));
             }
         }
     }

@@ -162,6 +162,30 @@ fn gateway_that_ends_while_borrowed_returns_on_its_own_thread() {
 }
 
 #[test]
+fn gateway_that_panics_while_borrowed_runs_no_more_and_panics_on_its_own_thread() {
+    let (gateway, shard) = start_gateway_and_shard();
+    let (deadline, shard_thread) = (Instant::now() + TIMEOUT, shard.get_own_thread());
+    loop {
+        let (sender, receiver) = mpsc::channel();
+        gateway.send_command(move || {
+            assert_ne!(thread::current().id(), shard_thread, "the expected panic");
+            sender.send(()).unwrap();
+            ControlFlow::Continue(())
+        });
+        if receiver.recv().is_err() {
+            break;
+        }
+        assert!(Instant::now() < deadline, "the shard did not borrow within {TIMEOUT:?}");
+        thread::sleep(Duration::from_millis(1));
+    }
+    // A gateway that still ran would end without a panic.
+    _ = gateway.commands.send(Box::new(|| ControlFlow::Break(())));
+    gateway.waker.wake().unwrap();
+    assert!(gateway.thread.join().is_err());
+    shard.stop();
+}
+
+#[test]
 fn only_two_light_and_active_loops_share_a_thread() {
     for (utilization, iterations_per_second, expected) in
         [(0.2, 2000.0, true), (0.5, 2000.0, false), (0.01, 50.0, false)]

@@ -38,7 +38,7 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_millis(900);
 /// For calls that write to a host's disk.
 pub const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long [`Coverage::Majority`] waits for more answers, once the volume is known to serve.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(50);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(10);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Which of a volume's hosts a survey waits for.
@@ -47,6 +47,22 @@ pub enum Coverage {
     AllHosts,
     /// For a caller that then asks the controller, so that a dead member does not delay it.
     Majority,
+    /// As `Majority` if the current catalog lists the volume. Otherwise a late answer may show a rival
+    /// for its name, so this is `AllHosts`.
+    MajorityIfListed,
+}
+
+impl Coverage {
+    fn is_reached_early(self, survey: &Survey, name: &str) -> bool {
+        let Ok(volume) = survey.find_volume(name) else { return false };
+        let listing = survey.catalog.volumes.get(name).filter(|_| survey.is_catalog_current);
+        let is_identified = match self {
+            Self::AllHosts => false,
+            Self::Majority => true,
+            Self::MajorityIfListed => listing.is_some_and(|it| it.volume == volume.location.volume),
+        };
+        is_identified && volume.is_serving() && volume.report.controller.is_some()
+    }
 }
 
 pub struct Cluster {
@@ -163,9 +179,11 @@ impl Cluster {
             let next = match tokio::time::timeout(STRAGGLER_TIMEOUT, pending.next()).await {
                 Ok(next) => next,
                 Err(_) => {
-                    let is_sufficient = coverage == Coverage::Majority
-                        && (self.build_survey(catalog.clone(), answers.clone()).find_volume(name))
-                            .is_ok_and(|it| it.is_serving() && it.report.controller.is_some());
+                    let is_sufficient = coverage != Coverage::AllHosts
+                        && coverage.is_reached_early(
+                            &self.build_survey(catalog.clone(), answers.clone()),
+                            name,
+                        );
                     if is_sufficient { None } else { pending.next().await }
                 }
             };

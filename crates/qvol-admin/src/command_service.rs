@@ -10,8 +10,8 @@ use qvol_core::{
 };
 
 use crate::{
-    commands::CommandTarget, service::Service, survey::Survey, surveyed_volume::SurveyedVolume,
-    tenant_access::Scope, writer_commands::derive_guest_id, *,
+    cluster::Coverage, commands::CommandTarget, service::Service, survey::Survey,
+    surveyed_volume::SurveyedVolume, tenant_access::Scope, writer_commands::derive_guest_id, *,
 };
 
 /// Covers a takeover, and leaves room within the client's timeout for a query.
@@ -71,7 +71,9 @@ impl Service {
 
 impl CommandTarget for Service {
     async fn read_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion> {
-        let (survey, volume) = self.cluster.select_volume(selector).await?;
+        let coverage =
+            if selector.id.is_some() { Coverage::Majority } else { Coverage::MajorityIfListed };
+        let (survey, volume) = self.cluster.select_volume_with(selector, coverage).await?;
         Ok(self.confirm_version(&survey, volume).await?.0)
     }
 

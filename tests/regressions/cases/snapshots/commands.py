@@ -1,6 +1,7 @@
 """The snapshot commands, their API and their NBD exports."""
 
 import json
+import time
 
 from harness.blocks import BLOCK_SIZE, MIB
 from harness.dev_cluster import DevCluster
@@ -137,3 +138,18 @@ def repeatable_volume_commands():
         ],
     )
     assert cluster.read_json("volume list") == []
+
+
+@register_case()
+def dead_member_delays_no_snapshot():
+    """A survey waits 1 s for a host that does not answer."""
+    cluster = DevCluster(3)
+    cluster.create_volume()
+    cluster.connect_at_controller().close()
+    cluster.kill_nodes("node3")
+    durations = []
+    for index in range(10):
+        start_time = time.monotonic()
+        cluster.run_cli(f"snapshot create disk snapshot{index}")
+        durations.append(round(time.monotonic() - start_time, 3))
+    check_promise(min(durations) < 1, f"the snapshots took {durations} s")

@@ -17,7 +17,7 @@ from harness.processes import read_log, run_command
 from harness.qemu import QemuIo, is_successful
 from harness.routed_cluster import RoutedCluster
 from harness.systemd_host import SystemdHost
-from harness.verdicts import BugShown, check_promise, register_case, wait_until
+from harness.verdicts import BugShown, Skipped, check_promise, register_case, wait_until
 
 
 @register_case()
@@ -107,6 +107,15 @@ def killed_node_with_hung_disk(target):
     )
 
 
+def is_gateway_borrowed(pid):
+    """The main thread runs the gateway. While it has lent that, it waits in a futex, not in epoll."""
+    for _ in range(5):
+        time.sleep(0.001)
+        if "futex" not in Path(f"/proc/{pid}/task/{pid}/wchan").read_text():
+            return False
+    return True
+
+
 @register_case(core_count=2)
 def disk_hangs_under_light_load():
     """At this rate the shard's thread also runs the gateway, unless the CPU is short."""
@@ -119,7 +128,9 @@ def disk_hangs_under_light_load():
         target=lambda: reports.append(json.loads(cluster.run_cli(command).stdout))
     )
     load.start()
-    time.sleep(6)
+    time.sleep(2)
+    pid = cluster.nodes["node1"].pid
+    was_borrowed = wait_until(lambda: is_gateway_borrowed(pid), 4, interval=0)
     disk.freeze_file_system()
     time.sleep(4)
     disk.thaw_file_system()
@@ -127,6 +138,8 @@ def disk_hangs_under_light_load():
     [report] = reports
     stall_ms = report["longest_stall_ms"]
     check_promise(stall_ms < 2000, f"a hang of 4 s stalled the guest for {stall_ms} ms")
+    if not was_borrowed:
+        raise Skipped("the shard did not borrow the gateway within 4 s")
 
 
 @register_case(timeout=330)

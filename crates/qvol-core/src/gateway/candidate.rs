@@ -197,6 +197,14 @@ impl Candidate {
             && self.handover_from.is_some_and(|it| it != epoch)
     }
 
+    /// Lets an election that still asks for pre-votes ignore the lease of the controller of `epoch`.
+    pub fn accept_handover(&mut self, epoch: Epoch, is_failover: bool) {
+        if matches!(self.phase, Phase::PreVote { .. }) && self.handover_from.is_none() {
+            (self.handover_from, self.is_failover) = (Some(epoch), is_failover);
+            self.backoff.reset();
+        }
+    }
+
     pub fn get_epoch(&self) -> Epoch {
         self.epoch
     }

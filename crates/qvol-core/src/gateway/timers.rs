@@ -179,9 +179,14 @@ impl Gateway {
         let is_stopped =
             self.context.is_stopping || self.context.incidents.is_stopped(config.volume);
         if !is_stopped && self.candidates.len() < MAX_CANDIDATE_COUNT {
-            let (epoch, running) = (config.version.epoch, self.candidates.get(&config.volume));
-            if handover_from == Some(epoch) && running.is_some_and(|it| it.is_outdated_by(epoch)) {
-                self.candidates.remove(&config.volume);
+            let epoch = config.version.epoch;
+            if handover_from == Some(epoch)
+                && let Some(running) = self.candidates.get_mut(&config.volume)
+            {
+                running.accept_handover(epoch, is_failover);
+                if running.is_outdated_by(epoch) {
+                    self.candidates.remove(&config.volume);
+                }
             }
             let candidate = self.candidates.entry(config.volume);
             candidate

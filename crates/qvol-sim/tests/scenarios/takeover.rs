@@ -430,3 +430,19 @@ fn a_voter_that_missed_the_activation_completes_a_majority() {
         cluster.check_replicas_are_identical(volume);
     });
 }
+
+/// The replica on C hears no controller, as a removed one does. So C asks for pre-votes in vain.
+#[test]
+fn a_node_whose_own_election_is_refused_accepts_an_invitation() {
+    run_scenario(|cluster| {
+        cluster.intercept(Action::Drop, &[A], &[C], |it| matches!(it, Message::ToReplica(..)));
+        let pre_votes = cluster.intercept(Action::Watch, &[C], &[B], |it| {
+            matches!(it, Message::ToReplica(_, ReplicaRequest::PreVote { handover_from: None }))
+        });
+        cluster.run_until(from_millis(60_000), |world| !world.get_matches(pre_votes).is_empty());
+        let client = cluster.connect(C);
+        cluster.write(client, X);
+        cluster.run_until(from_millis(500), |world| world.get_controller(VOLUME) == C);
+        cluster.write(client, X);
+    });
+}

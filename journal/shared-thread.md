@@ -36,6 +36,11 @@ A file system that was frozen under this load stalled the guest for at most 24 m
 The first version also shared while it [polled](busy-polling.md) for a serial writer. That saved 23% of the CPU, but the median latency rose from 428 to 498 µs.
 Loops that poll now stay apart, and it is 428 and 432 µs. At depth 16 the loops are too busy to share.
 
+## A panic of the borrowed gateway
+
+The shard returns the gateway when it unwinds. At first it did so after the gateway's own panic too, so a half-updated gateway served until the shard had closed its disk.
+Now a panic ends the gateway's loop on either thread, and its own thread resumes the panic.
+
 ## Not done
 
 Batching the mailbox's pushes, and caching its look-up: together they are about 1% of the gateway's profile. The transport's own code is under 4% of it.

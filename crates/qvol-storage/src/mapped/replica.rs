@@ -43,6 +43,21 @@ struct LayerOverlay {
     overlay: Overlay,
 }
 
+/// Returns the overlay that takes the changes of `layer` in `generation`, and adds it if it is missing.
+fn open_overlay(
+    overlays: &mut Vec<LayerOverlay>,
+    generation: Generation,
+    layer: usize,
+) -> &mut Overlay {
+    let is_open = |it: &LayerOverlay| it.generation == generation && it.open_layer == Some(layer);
+    let index = overlays.iter().rposition(is_open).unwrap_or_else(|| {
+        let overlay = Overlay::default();
+        overlays.push(LayerOverlay { generation, open_layer: Some(layer), overlay });
+        overlays.len() - 1
+    });
+    &mut overlays[index].overlay
+}
+
 #[derive(Default)]
 pub struct Replica {
     log: ReplicaLog,
@@ -55,6 +70,8 @@ pub struct Replica {
     purged_versions: RangeSet<LogIndex>,
     /// The deferred discards of `tree_layers`, by layer.
     discard_overlays: Vec<Overlay>,
+    /// See [`Self::insert_loss_repair`].
+    loss_overlays: Vec<LayerOverlay>,
     /// It lies below the tree, until the replica is imported.
     pub source: Option<Box<SparseSource>>,
     /// Oldest first, and only for generations that changed the replica.
@@ -90,25 +107,18 @@ impl ReplicaState for Replica {
 
     fn insert_change(&mut self, change: Change, generation: Generation) {
         let Some(layer) = self.layers.find_layer(change.version) else { return };
-        let is_open =
-            |it: &LayerOverlay| it.generation == generation && it.open_layer == Some(layer);
-        let index = self.overlays.iter().rposition(is_open).unwrap_or_else(|| {
-            let overlay = Overlay::default();
-            self.overlays.push(LayerOverlay { generation, open_layer: Some(layer), overlay });
-            self.overlays.len() - 1
-        });
         // The source is in the first layer.
         if layer == 0 {
             SparseSource::apply_change(&mut self.source, &change);
         }
-        self.overlays[index]
-            .overlay
+        open_overlay(&mut self.overlays, generation, layer)
             .insert_change(assign_sparse_address(&change).unwrap_or(change));
     }
 
     fn set_layers(&mut self, layers: Layers, generation: Generation) {
         let layers = self.keep_unpurged_versions(&layers);
-        self.overlays.iter_mut().for_each(|overlay| overlay.open_layer = None);
+        let overlays = self.overlays.iter_mut().chain(&mut self.loss_overlays);
+        overlays.for_each(|overlay| overlay.open_layer = None);
         retain_released(&mut self.purged_versions, &layers);
         self.layer_changes.push((generation, layers.clone()));
         self.layers = layers;
@@ -215,6 +225,15 @@ impl Replica {
         })
     }
 
+    /// Takes a result of [`Self::list_loss_repairs`] that is logged in `generation`. The write-backs of earlier
+    /// generations merge it too, or a checkpoint could store a deferred discard whose repair a crash loses.
+    pub fn insert_loss_repair(&mut self, change: &Change, generation: Generation) {
+        let layer = self.layers.find_layer(change.version);
+        if let Some(layer) = layer.filter(|_| !self.discard_overlays.is_empty()) {
+            open_overlay(&mut self.loss_overlays, generation, layer).insert_change(change.clone());
+        }
+    }
+
     /// A damaged replica's purge may wait for an unreadable page for ever.
     pub fn has_layer_work(&self) -> bool {
         !self.layer_changes.is_empty()
@@ -251,6 +270,7 @@ impl Replica {
     /// Returns the overlays that the write-back of `generation` merges, oldest first.
     pub fn list_overlays_through(&self, generation: Generation) -> impl Iterator<Item = &Overlay> {
         let overlays = self.overlays.iter().take_while(move |it| it.generation <= generation);
+        let overlays = self.loss_overlays.iter().chain(overlays);
         self.discard_overlays.iter().chain(overlays.map(|it| &it.overlay))
     }
 
@@ -302,6 +322,8 @@ impl Replica {
     ) -> Vec<Overlay> {
         self.root = root;
         self.replace_tree_layers(layers);
+        let has_discards = !self.discard_overlays.is_empty();
+        self.loss_overlays.retain(|it| has_discards && it.generation > generation);
         self.layer_changes.retain(|it| it.0 > generation);
         self.overlays
             .extract_if(.., |it| it.generation <= generation)

@@ -407,3 +407,35 @@ fn deferred_discard_does_not_hide_the_loss_of_a_later_write() {
         harness = harness.restart(|_| {});
     }
 }
+
+#[test]
+fn crash_after_a_write_back_has_found_a_lost_page_shows_no_deferred_discard() {
+    let (mut original, _) = create_overwritten_snapshot();
+    original.apply(FIRST, build_zero(0..1 << 24)).unwrap();
+    original.run_until(|harness| harness.get_backlog_bytes() == 0);
+    // Some are in the pages that the first write-back after the restart both reads and replaces.
+    let blocks = (0..BLOCK_COUNT).step_by(1000);
+    write_blocks(&mut original, FIRST, blocks.clone(), 3);
+    original.run_until(|harness| harness.get_backlog_bytes() == 0);
+    assert!(original.is_reclaiming(), "the discard is not deferred");
+    let open_after_crash = |harness: &Harness, bad_byte: Option<(FileId, u64)>| {
+        let mut disk = harness.get_disk().clone();
+        disk.lose_power();
+        bad_byte.into_iter().for_each(|(file, offset)| disk.corrupt_byte(file, offset));
+        Harness::open(disk, harness.options)
+    };
+    for block in blocks {
+        let page = original.locate_page(FIRST, block);
+        let mut harness = open_after_crash(&original, Some(page));
+        harness.clear_damage(FIRST, RECOVERY_INDEX);
+        harness.sync();
+        while harness.is_reclaiming() {
+            let written_bytes = harness.get_disk().get_written_bytes();
+            harness.run_step();
+            if harness.get_disk().get_written_bytes() > written_bytes {
+                let runs = open_after_crash(&harness, None).read(FIRST, block..block + 1);
+                assert_eq!(runs[0].content, BlockContent::Corrupt, "{block} at {:?}", harness.now);
+            }
+        }
+    }
+}

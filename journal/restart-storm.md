@@ -39,4 +39,22 @@ With 50 nodes on three cores of a busy machine, the 750 volumes had 770 to 799 f
 - **The name checks broke the script.** An overloaded host held each broadcast for 0.9 s, so a plain handshake took 4 s, and the 3 s of load before the kill completed no request in any run.
   That left nothing to verify, so these runs did not verify the data. Outside a restart, checks are now forwarded after 0.1 s whatever the load.
 
-The kept combination has not run on 600 nodes. Not tried: a guest's node that takes its volumes over at its start, which would save the second takeover and its connections.
+## The kept combination
+
+A broadcast now says whether a handshake waits only for it, so a relay's own age no longer slows a check. An early check starts from the cached listing, and is renewed until its volume serves.
+`storm.py` kills the nodes only once the load has logged as much as the first one, and fails if a log lacks a volume. Both commits ran with that script, as above.
+
+| | 5105b39 | c427b472 |
+|---|---|---|
+| Time to writable: maximum | 27.4, 21.8, 22.9 s | 25.0, 25.7, 22.0 s |
+| p99 | 23.8, 18.2, 21.1 s | 23.8, 22.3, 19.1 s |
+| Median | 14.1, 12.2, 13.1 s | 17.2, 16.6, 14.0 s |
+| Longest stall after the first write | 0.7, 0.4, 3.5 s | 0.6, 1.0, 0.4 s |
+| From the start of the load, with the store down, until the kill | 6.1, 5.7, 5.4 s | 23.0, 20.0, 19.5 s |
+| Verified blocks | 47,821, 47,947, 47,861 | 49,678, none, 47,733 |
+| The whole run | 105, 81, 92 s | 190, over 190, 149 s |
+
+A timeout of 190 s ended the second run during its verification. The maximum and the stalls are as before, but **opening 9,000 plain names is much slower**, and the median is worse.
+The cause was not traced. One suspect is that a lookup polls its volume's hosts for as long as it waits for a check, which adds to the overload. A result that expires after 1 s is then broadcast again.
+
+Not tried: a guest's node that takes its volumes over at its start, which would save the second takeover and its connections.

@@ -14,6 +14,8 @@ ROOT = Path(__file__).resolve().parents[2]
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 CARGO_TEST = ["cargo", "test", "--workspace", "--all-features", "--locked"]
 AUDIT_JOB_COUNT = 4
+# The commit that froze wire 5, as `scripts/test` builds it.
+FROZEN_WIRE_BINARY = TARGET / "releases/8e2931a8/qvol"
 # These depend on no clock, so they can run on the CPU time that other jobs leave idle.
 DETERMINISTIC_TESTS = re.compile(
     r"qvol-(core|sim|nbd)/|qvol-catalog/agent/|qvol-storage/(?!storage/file(s|_systems)::)"
@@ -92,12 +94,16 @@ def list_regression_jobs() -> Iterator[Job]:
 def list_tool_jobs() -> Iterator[Job]:
     """Returns the audit, the small storm, and the tests of the audit and the benchmarks."""
     qvol = str(TARGET / "debug/qvol")
-    for index in range(AUDIT_JOB_COUNT):
-        options = ["--require-all", f"--jobs={AUDIT_JOB_COUNT}", f"--job-index={index}"]
+    audit_options = {
+        str(index): [f"--jobs={AUDIT_JOB_COUNT}", f"--job-index={index}"]
+        for index in range(AUDIT_JOB_COUNT)
+    }
+    audit_options["upgrade"] = [f"--upgrade-from={FROZEN_WIRE_BINARY}"]
+    for name, options in audit_options.items():
         yield Job(
-            f"audit/{index}",
+            f"audit/{name}",
             Kind.EXCLUSIVE,
-            ["audit/run.py", qvol, *options],
+            ["audit/run.py", qvol, "--require-all", *options],
             ROOT,
             timeout=1800,
             keeps_files_on_failure=True,

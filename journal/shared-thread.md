@@ -36,6 +36,9 @@ A file system that was frozen under this load stalled the guest for at most 24 m
 The first version also shared while it [polled](busy-polling.md) for a serial writer. That saved 23% of the CPU, but the median latency rose from 428 to 498 µs.
 Loops that poll now stay apart, and it is 428 and 432 µs. At depth 16 the loops are too busy to share.
 
+`hosts.gateway_changes_threads` starts each event while the shard has the gateway. In single runs on a busy machine, the longest stall was 25 ms over 402 short freezes (53 ms in another run, with one),
+46 ms over 62 planned restarts, and 11 ms over 20 additions and removals of a disk.
+
 ## A panic of the borrowed gateway
 
 The shard returns the gateway when it unwinds. At first it did so after the gateway's own panic too, so a half-updated gateway served until the shard had closed its disk.

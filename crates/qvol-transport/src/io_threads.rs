@@ -182,6 +182,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_a_saturated_loop_with_a_pool_uses_the_threads() {
+        for (thread_count, is_saturated, expected) in
+            [(1, true, true), (1, false, false), (0, true, false)]
+        {
+            let mut threads = IoThreads::new(Arc::new(Pool::new(thread_count)), || {});
+            threads.set_saturated(is_saturated);
+            assert_eq!(threads.get_if_enabled().is_some(), expected);
+        }
+    }
+
+    #[test]
     fn every_task_runs_within_the_limit_on_threads() {
         let (pool, (sender, wakeups)) = (Arc::new(Pool::new(3)), mpsc::channel());
         let mut threads = IoThreads::new(pool.clone(), move || sender.send(()).unwrap());

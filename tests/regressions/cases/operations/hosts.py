@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -140,6 +141,43 @@ def disk_hangs_under_light_load():
     check_promise(stall_ms < 2000, f"a hang of 4 s stalled the guest for {stall_ms} ms")
     if not was_borrowed:
         raise Skipped("the shard did not borrow the gateway within 4 s")
+
+
+@register_case("hang", "restart", "disk", core_count=2)
+def gateway_changes_threads(variant):
+    """Each event starts while the shard has the gateway. `bench` verifies the data."""
+    cluster = DevCluster(disk=XFS_DISK, disk_nodes=["node1"])
+    cluster.create_volume()
+    cluster.connect_at_controller().close()
+    pid, disk, reports = cluster.nodes["node1"].pid, cluster.disks["node1"], []
+    options = "--duration 20s --rate 2000 --read-percent 30 --span 16MiB --json"
+    command = f"bench {options} {cluster.get_uri('node1')}"
+    load = threading.Thread(
+        target=lambda: reports.append(json.loads(cluster.run_cli(command).stdout))
+    )
+    load.start()
+    deadline, event_count = time.monotonic() + 18, 0
+    while time.monotonic() < deadline and event_count < 20:
+        if not is_gateway_borrowed(pid):
+            continue
+        event_count += 1
+        if variant == "hang":
+            disk.freeze_file_system()
+            time.sleep(0.01)
+            disk.thaw_file_system()
+        elif variant == "restart":
+            cluster.run_cli(f"reload --force {pid}")
+        else:
+            with tempfile.TemporaryDirectory(dir=Path.cwd()) as path:
+                slot = cluster.query_json(f"disk add node1 {path}")["slot"]
+                cluster.run_cli(f"disk drain node1 {slot}")
+                cluster.retry_cli(f"disk remove node1 {slot}")
+    load.join()
+    [report] = reports
+    stall_ms = report["longest_stall_ms"]
+    check_promise(stall_ms < 2000, f"{event_count} events stalled it for {stall_ms} ms")
+    if not event_count:
+        raise Skipped("the shard did not borrow the gateway within 18 s")
 
 
 @register_case(timeout=330)

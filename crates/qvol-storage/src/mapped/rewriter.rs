@@ -103,7 +103,9 @@ impl Rewriter {
                 return false;
             };
             store.fragments.remove_chunk();
-            if let Some(blocks) = find_fragmented_blocks(&runs) {
+            if runs.iter().all(Run::is_identified_by_checksums)
+                && let Some(blocks) = find_fragmented_blocks(&runs)
+            {
                 (self.stage, self.replica, self.start_time) = (Stage::Reading, Some(id), now);
                 queries.start(store, None, id, Query::Blocks(blocks), Priority::Background);
                 return false;
@@ -157,6 +159,7 @@ fn is_current(store: &mut Store, id: ReplicaId, run: &BlockRun) -> bool {
     let has_same_value = |part: &Run| {
         let expected = &data.checksums[(part.blocks.start - run.first_block) as usize..];
         part.version == run.version
+            && part.is_identified_by_checksums()
             && matches!(&part.content, Content::Data { checksums, .. } if expected.starts_with(checksums))
     };
     let parts =

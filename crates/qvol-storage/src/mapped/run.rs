@@ -65,6 +65,12 @@ impl Run {
         self.get_addresses().is_some_and(|addresses| is_sparse_address(addresses.start))
     }
 
+    /// Whether equal versions and checksums imply equal data. A torn or zeroed block can match its legacy
+    /// checksum, and its repair then changes only the data.
+    pub fn is_identified_by_checksums(&self) -> bool {
+        !matches!(&self.content, Content::Data { checksums, .. } if checksums.iter().any(|it| it.is_legacy()))
+    }
+
     /// Whether this value replaces `earlier`: by version, and at equal versions unless it is corrupt.
     pub fn supersedes(&self, earlier: &Self) -> bool {
         self.get_rank() >= earlier.get_rank()

@@ -104,6 +104,18 @@ fn unreadable_block_is_corrupt() {
 }
 
 #[test]
+fn block_cache_does_not_hide_a_repair_with_an_equal_version_and_checksum() {
+    let mut harness = create_checkpointed();
+    let version = harness.get_progress(FIRST).unwrap().commit_index + 1;
+    for number in 1..3 {
+        let run = build_entry(version, build_legacy_write(0..1, number)).into();
+        harness.repair_blocks(FIRST, vec![run]).unwrap();
+        harness.checkpoint();
+        (0..2).for_each(|_| harness.assert_data(FIRST, 0..1, COLLIDING_SEED + 3 * number));
+    }
+}
+
+#[test]
 fn blocks_that_are_cut_off_a_real_file_are_corrupt() {
     let directory = create_directory();
     let mut harness = open_harness(directory.path(), MAY_FORMAT);

@@ -677,6 +677,17 @@ fn sporadic_errors_in_consecutive_write_backs_damage_nothing() {
     build_simulated_scenario(538, 1).run(false);
 }
 
+/// In these runs, a rewrite or a cached read meets a repair with the version and the CRC32C of the old data.
+#[test]
+fn reads_see_repairs_that_change_only_the_data() {
+    build_simulated_scenario(550, 1).run(false);
+    for (seed, error_count, varies_capacity) in [(202, 3, true), (231, 0, false)] {
+        let mut scenario = build_simulated_scenario(seed, error_count);
+        scenario.enable_staging();
+        scenario.run(varies_capacity);
+    }
+}
+
 #[test]
 fn bursts_of_io_errors_on_a_full_disk_lose_and_damage_nothing() {
     run_seeds(DEFAULT_SEED_COUNT / 4, |seed| {

@@ -7,6 +7,9 @@ use qvol_core::{IMPORT_MARKER, TenantId, VolumeSelector};
 
 use crate::{service::Service, tenant_access::Scope, tenant_locks::QuotaPermit, *};
 
+/// `qvol volume import` takes its marker while the volume has one sector.
+const MAX_EXEMPT_MARKER_BYTES: u64 = 512;
+
 /// What counts toward one tenant's quota.
 pub struct Provisioning {
     /// By name.
@@ -15,9 +18,13 @@ pub struct Provisioning {
     snapshot_sizes: BTreeMap<(String, String), u64>,
 }
 
-/// A snapshot can come to hold as much as its size. An import's marker is taken of an empty volume.
+/// A snapshot can come to hold as much as its size. The exemption lets an import use a whole quota.
+fn is_counted(snapshot_name: &str, size_bytes: u64) -> bool {
+    snapshot_name != IMPORT_MARKER || size_bytes > MAX_EXEMPT_MARKER_BYTES
+}
+
 pub fn list_counted_snapshots(volume: &VolumeReport) -> impl Iterator<Item = &SnapshotReport> {
-    volume.snapshots.iter().filter(|snapshot| snapshot.name != IMPORT_MARKER)
+    volume.snapshots.iter().filter(|snapshot| is_counted(&snapshot.name, snapshot.size_bytes))
 }
 
 impl Service {
@@ -85,9 +92,10 @@ impl Service {
         // A repeated request finds its snapshot, and adds nothing.
         let measure_growth = |Provisioning { volume_sizes, snapshot_sizes }: &Provisioning| {
             let existing_bytes = snapshot_sizes.get(&(volume.into(), snapshot.into()));
-            volume_sizes.get(volume).unwrap_or(&0).saturating_sub(*existing_bytes.unwrap_or(&0))
+            let size_bytes = volume_sizes.get(volume).filter(|size| is_counted(snapshot, **size));
+            size_bytes.unwrap_or(&0).saturating_sub(*existing_bytes.unwrap_or(&0))
         };
-        self.check_quota(scope.0.filter(|_| snapshot != IMPORT_MARKER), measure_growth).await
+        self.check_quota(scope.0, measure_growth).await
     }
 
     /// Sets `selector.id` if a quota may apply, so that the resize reaches the checked volume.

@@ -407,6 +407,32 @@ fn a_tenant_that_is_created_again_does_not_revive_its_certificates() {
     assert_contains(&cluster.run(&["cert", "list"]), "red (deleted)");
 }
 
+#[test]
+fn an_import_marker_counts_toward_a_quota_unless_its_volume_had_one_sector() {
+    let (cluster, red) = start_tenants();
+    let image = red.directory.join("image.raw");
+    fs::write(&image, vec![3; 12 << 20]).unwrap();
+    red.run(&format!("volume import imported {} --tcp", image.display()));
+
+    let (node, admin) = (cluster.get_node("node1"), red.get_credentials("admin"));
+    let create_marker = |id: &str| {
+        let version = send_request(&node, &admin, "GET", "/v1/volumes/own/version").1;
+        let action = json!({"create_snapshot": {"name": IMPORT_MARKER}});
+        let request =
+            json!({"id": id, "expected": version.parse::<Value>().unwrap(), "action": action});
+        post_json(&node, &admin, "/v1/volumes/own/commands", &request)
+    };
+    assert_contains(&create_marker("1"), "exceed its quota");
+    cluster.run(&["tenant", "set", "red", "--quota", "20MiB"]);
+    let response = create_marker("2");
+    assert_eq!(
+        cluster.run_json(&["df"])["tenants"][1]["provisioned_bytes"],
+        20 << 20,
+        "{response}"
+    );
+    assert_contains(&red.run_failing("volume create more --size 512B"), "exceed its quota");
+}
+
 fn build_resize(node: &NodeInfo, directory: &Path, name: &str, size_bytes: u64) -> Command {
     let mut command =
         roles::build_request(node, directory, "PUT", &format!("/v1/volumes/{name}/size"));

@@ -4,12 +4,13 @@ import hashlib
 import json
 import os
 import re
+import signal
 import time
 import uuid
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -31,6 +32,7 @@ REPLICA_COUNT = 3
 PLACEMENT_GROUP_COUNT = 64
 #: A qvol node starts a checkpoint 3 s after its last write.
 IDLE_CHECKPOINT_SECONDS = 3.5
+PAUSE_SETTLE_SECONDS = 0.5
 
 FioOptions = dict[str, object]
 Item = TypeVar("Item")
@@ -177,6 +179,22 @@ class Qvol(System):
                 for path in self.data_directories
             ),
         )
+        with self.pause_nodes():
+            self.check_files(volumes, is_filled)
+
+    @contextmanager
+    def pause_nodes(self) -> Iterator[None]:
+        """Freeze the files: an idle node rewrites fragmented ranges and reuses their blocks."""
+        with ExitStack() as cleanup:
+            for pid in self.server_pids:
+                os.kill(pid, signal.SIGSTOP)
+                cleanup.callback(os.kill, pid, signal.SIGCONT)
+            # For the stop to take effect, and a started checkpoint write to complete.
+            time.sleep(PAUSE_SETTLE_SECONDS)
+            yield
+
+    def check_files(self, volumes: list[Volume], is_filled: bool) -> None:
+        """Compare the replicas as of each paused node's last checkpoint."""
         sizes = sorted(compare_replicas(self.data_directories, REPLICA_COUNT))
         full_sizes = sorted(volume.size_mib * MIB for volume in volumes)
         if len(sizes) != len(volumes) or (is_filled and sizes != full_sizes):

@@ -69,10 +69,12 @@ class QvolTest(unittest.TestCase):
         cls.last_write_time = verify_volumes(cls.system, cls.volumes, is_filled=True)
 
     def setUp(self):
-        self.check_replicas()
+        self.system.check_replicas(self.volumes, True, self.last_write_time)
+        # A running node would move the blocks that the tests change.
+        self.enterContext(self.system.pause_nodes())
 
     def check_replicas(self):
-        self.system.check_replicas(self.volumes, True, self.last_write_time)
+        self.system.check_files(self.volumes, True)
 
     def test_run_lasts_until_the_wal_has_wrapped(self):
         self.assertGreaterEqual(self.figures["wal_wraps"], 2)

@@ -47,7 +47,8 @@ fn check_move_fails(silence_node: impl FnOnce(&Network, &TestCluster, &NodeInfo)
     let node = cluster.get_node("node1");
     let arguments = ["volume", "move", "disk", "--from", "node2", "--no-wait"];
     let mut command = cluster.spawn("move", &mut cluster.build_command(&arguments));
-    wait_until("node1 has the request", || node.read_log().contains("admin request"));
+    // The log may also have the request that created the volume.
+    wait_until("node1 has the request", || node.read_log().contains("uri=/v1/volumes/disk/move"));
     silence_node(&network, &cluster, &node);
     let start = Instant::now();
     assert!(!command.wait_for_exit().success());

@@ -23,12 +23,28 @@ The cursor is saved every 20 ms, and not for each chunk.
 | One chunk for each resync | 1.22, 1.18, 1.20 | 1.69, 1.78, 1.72 | 1.81, 1.70, 1.69 |
 | Four for each resync, of half the size | 1.14, 1.15, 1.11 | **2.04**, 1.70, 1.66 | 1.91, 1.96, 1.88 |
 | Four for the disk, and at least one for each resync | 1.17, 1.20, 1.19 | 1.69, 1.60, 1.69 | 1.80, 1.79, 1.72 |
-| That, of half the size (chosen for stale voters beside guests) | 1.15, 1.15, 1.08 | 1.70, 1.63, 1.63 | 1.86, 1.89, 1.72 |
+| That, of half the size (for stale voters beside guests) | 1.15, 1.15, 1.08 | 1.70, 1.63, 1.63 | 1.86, 1.89, 1.72 |
 
 The second row misses the limit of 2. Until its first cut, the rate is above a slow link's, and the link's queue then holds all that is in flight.
 
 `resync_admission_protects_bystanders` requires 3 times the p99 without admission, and got 2.94 to 3.14. The smaller chunks alone give 3.2 to 3.4.
 It now gets 5.8 to 7.2 on seeds 1 to 4, mostly because the control, which has no limits, also keeps more chunks in flight.
+
+## A margin for stale voters
+
+Later changes moved the last row to 2.04 on seed 0. A chunk that starts late grew to 64 KiB, and four of those hold a link of 2 Gbit/s for 1 ms.
+
+| Simulated herd: p99 over the quiet p99 | 2 Gbit/s, seeds 0 to 2 | 500 Mbit/s, seeds 0 and 1 |
+|---|---|---|
+| Before | **2.04**, 1.73, 1.77 | 1.78, 1.87 |
+| One chunk in flight | 1.90, 1.71, 1.66 | |
+| A write is slow above 1.25 times the quiet p99, and not 1.375 times | 1.77, 1.73, 1.62 | |
+| A late chunk has at most 32 KiB | 1.84, 1.67, 1.68 | 1.81, 1.88 |
+| That, and half the size for all chunks | 1.65, 1.52, 1.54 | 1.87, 1.86 |
+| 1.25 times, and 32 KiB (chosen) | 1.68, 1.65, 1.56 | 1.67, 1.74 |
+
+The chosen row gets 1.44 to 1.76 on seeds 3 to 7, and at 500 Mbit/s 1.88 and 1.90 on seeds 2 and 3. The herd ends after 11 to 13 s at 2 Gbit/s, against 12 to 14 s before.
+Learners are not affected. The catch-up rate of real nodes has not been measured again.
 
 ## The threshold
 

@@ -153,7 +153,8 @@ impl Throttle {
     fn get_max_latency(&self, now: Duration, max_rate: u64) -> Duration {
         let isolation_target = self.get_quiet_p99() * 2 + ISOLATION_ALLOWANCE;
         match self.get_kind(now) {
-            Some(ResyncKind::CatchUp) | None => self.get_quiet_p99() * 11 / 8 + LATENCY_TOLERANCE,
+            Some(ResyncKind::CatchUp) => self.get_quiet_p99() * 5 / 4 + LATENCY_TOLERANCE,
+            None => self.get_quiet_p99() * 11 / 8 + LATENCY_TOLERANCE,
             Some(ResyncKind::Rebuild) if self.rate <= max_rate / REBUILD_FLOOR_DIVISOR => {
                 isolation_target.max(REBUILD_FLOOR_LATENCY)
             }
@@ -184,7 +185,7 @@ impl Throttle {
         // Without guests, only the timeout wakes the thread, and that is rounded up.
         let max_burst = self.get_quiet_p99().max(MIN_BURST * if has_guests { 1 } else { 3 });
         let (chunk_time, max_late_bytes) = match self.get_kind(now) {
-            Some(ResyncKind::CatchUp) if has_guests => (CHUNK_TIME / 2, MAX_LATE_CHUNK_BYTES / 4),
+            Some(ResyncKind::CatchUp) if has_guests => (CHUNK_TIME / 2, MAX_LATE_CHUNK_BYTES / 8),
             Some(ResyncKind::CatchUp) | None => (CHUNK_TIME, MAX_LATE_CHUNK_BYTES),
             // The isolation target has room for chunks that sustain the rate over a round trip of 4 ms.
             Some(ResyncKind::Rebuild | ResyncKind::Move) => (CHUNK_TIME * 4, MAX_LATE_CHUNK_BYTES),

@@ -1,4 +1,4 @@
-# A failed disk looks healthy while it is idle (partly open)
+# A failed disk looks healthy while it is idle
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -16,8 +16,11 @@ raises `disk_unavailable`, and changes no replica.
 **Rejected,** by reasoning. Even a write to a separate file changes its inode, and ext4 and XFS shut down if a write of their journal fails. That would again make
 a short outage permanent. A probe from `status` would reach no alert.
 
-**Still open.** An idle disk that fails only its writes: the expected failure `status.idle_disk_with_failed_writes`. A hung one shows only once the kernel fails the read.
+**Hangs and failed writes.** A read that outlasts the next probe counts as a failure, as does EPERM from the open. No read shows a device that fails only its writes, so an idle
+shard also saves its node record and its marker every 5 minutes. A failed write [no longer causes doubt](../failed-writes-mean-absence.md). The risk to the file system's journal remains,
+which is why the interval is long: an outage of 30 s meets a probe one time in ten. An `fdatasync` from the probe's thread was rejected, because the engine would not see its failure.
 
 **Tests.** `status.failed_idle_disk` fails without the fix. `idle_disks.write_outage_of_two_disks` failed with the first probe.
+`status.idle_disk_with_failed_writes`, `fleet_status.hung_idle_disk` and `fleet_status.idle_device_fails_only_writes` cover the rest.
 
-**Cost.** Two threads for each node, and one read of each idle disk every 10 s.
+**Cost.** Two threads for each node, and one read of each idle disk every 10 s. Two small synced writes every 5 minutes.

@@ -128,15 +128,16 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'qvol_disk_full{instance="a"}', values: '0 0 1 1' }
+      - { series: 'qvol_slot_full{instance="a",slot="0"}', values: '0 0 0 0' }
+      - { series: 'qvol_slot_full{instance="a",slot="1"}', values: '0 0 1 1' }
     alert_rule_test:
       - { alertname: QvolDiskFull, eval_time: 1m }
       - alertname: QvolDiskFull
         eval_time: 3m
         exp_alerts:
-          - exp_labels: { instance: a, severity: critical }
+          - exp_labels: { instance: a, slot: "1", severity: critical }
             exp_annotations:
-              summary: The disk of a is full, so its replicas miss writes.
+              summary: Disk 1 of a is full, so its replicas miss writes.
 
   - interval: 1m
     input_series:

@@ -3,7 +3,8 @@ groups:
   - name: qvol
     rules:
       - alert: QvolVolumeUnavailable
-        expr: max by (volume) (qvol_volume_unavailable_seconds) > 10
+        # The range spans a restart of the only running voter, which has no series and then starts at 0.
+        expr: max by (volume) (max_over_time(qvol_volume_unavailable_seconds[2m])) > 10
         labels: { severity: critical }
         annotations:
           summary: Volume {{ $labels.volume }} has no majority, so its requests block.
@@ -73,11 +74,11 @@ groups:
           summary: So many hosts are down that absent replicas are not replaced.
 
       - alert: QvolDiskFull
-        expr: qvol_disk_full == 1
+        expr: qvol_slot_full == 1
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: The disk of {{ $labels.instance }} is full, so its replicas miss writes.
+          summary: Disk {{ $labels.slot }} of {{ $labels.instance }} is full, so its replicas miss writes.
 
       - alert: QvolDiskUnavailable
         expr: qvol_disk_unavailable == 1

@@ -6,6 +6,8 @@ const MAX_LIST_ROWS = 100;
 const MAX_PROBLEM_ROWS = 20;
 /** With more hosts than this, each is a square instead of a card. */
 const MAX_HOST_CARDS = 24;
+/** As in the alert rule QvolDiskSpaceLow. */
+const HIGH_FILL_LEVEL = 0.85;
 const HOST_STATES = ["up", "draining", "full", "unreachable"];
 const VOLUME_STATES = ["healthy", "rebuilding", "degraded", "unavailable", "unknown"];
 const LATENCY_SERIES = [
@@ -140,28 +142,103 @@ function renderList(id, rows, emptyText) {
   getElement(id).replaceChildren(...(rows.length ? rows : [createElement("li", "muted", emptyText)]));
 }
 
-function createProblemRow({ severity, subject, age_seconds: age, cause, action }) {
+/** Takes a problem, or a group of them. */
+function createProblemRow({ severity, subject, age_seconds: age, cause, action, problem_count: count, subjects }) {
+  const isGroup = count > 1;
+  const others = isGroup && count > subjects.length ? ` and ${formatCount(count - subjects.length)} more` : "";
   const actionParts = action.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
   return createElement(
     "li",
     severity,
     createElement("span", "severity", severity),
-    createElement("strong", "", subject),
+    createElement("strong", "", isGroup ? subjects.join(", ") + others : subject),
     createElement("span", "muted", age === null ? "" : ` for ${formatAge(age)}`),
     createElement("p", "", cause),
-    createElement("p", "muted", "→ ", ...actionParts),
+    createElement("p", "muted", isGroup ? `→ for ${subject}: ` : "→ ", ...actionParts),
   );
 }
 
-function renderProblems({ problems }) {
+function renderProblems({ problems, problem_groups: groups }) {
   const filter = getElement("filter").value.trim().toLowerCase();
-  const matches = problems.filter(({ subject, cause }) => `${subject} ${cause}`.toLowerCase().includes(filter));
-  // A limit for each kind, so that hundreds of degraded volumes hide no other problem.
-  const kinds = [...Map.groupBy(matches, (problem) => problem.kind).values()];
+  const isMatch = ({ subject, cause }) => `${subject} ${cause}`.toLowerCase().includes(filter);
+  // A limit for each kind, so that the volumes of many dead hosts hide no other problem.
+  const kinds = [...Map.groupBy(filter ? problems.filter(isMatch) : groups, (problem) => problem.kind).values()];
   const rowsPerKind = filter ? MAX_LIST_ROWS : Math.ceil(MAX_PROBLEM_ROWS / kinds.length);
   const rows = kinds.flatMap((kind) => listRows(kind, rowsPerKind, createProblemRow));
-  getElement("problem-count").textContent = problems.length ? formatCount(problems.length) : "";
+  const counts = `${formatNoun(problems.length, "problem")}, ${formatNoun(groups.length, "cause")}`;
+  getElement("problem-count").textContent = problems.length ? counts : "";
   renderList("problems", rows, filter ? "No problem matches the filter." : "Nothing needs attention.");
+}
+
+function createVolumeRow(volume) {
+  const { state, state_age_seconds: age, used_bytes: used } = volume;
+  const space = used === null ? "No replica answers" : `${formatSize(used)} of ${formatSize(volume.size_bytes)} used`;
+  const replicas = volume.replicas.map((replica) => `${replica.node} (${replica.fault ?? replica.state})`);
+  return createElement(
+    "li",
+    state,
+    createElement("span", "severity", state),
+    createElement("strong", "", volume.name),
+    createElement("span", "muted", age === null ? "" : ` for ${formatAge(age)}`),
+    createElement("p", "", `${space}. Controller: ${volume.controller ?? "none"}. Writer: ${volume.writer ?? "none"}.`),
+    createElement("p", "muted", replicas.join(", ")),
+  );
+}
+
+async function searchVolumes() {
+  const getText = () => getElement("volume-search").value.trim();
+  const text = getText();
+  let rows = [];
+  if (text) {
+    try {
+      const { match_count: count, volumes } = await fetchJson(`v1/status/volumes?search=${encodeURIComponent(text)}`);
+      rows = volumes.map(createVolumeRow);
+      if (count > rows.length) rows.push(createElement("li", "muted", `and ${formatCount(count - rows.length)} more`));
+    } catch (error) {
+      rows = [createElement("li", "unknown", `The search failed (${error.message})`)];
+    }
+  }
+  // The answer to an earlier text can arrive last.
+  if (text === getText()) renderList("volumes", rows, text ? "No volume matches." : "Enter a name.");
+}
+
+function createDiskRow({ host, slot, state, used_bytes: used, capacity_bytes: capacity, level }) {
+  const fill = capacity ? `${Math.floor(100 * level)}% of ${formatSize(capacity)}` : "unknown size";
+  return createElement(
+    "li",
+    state === "up" && level > HIGH_FILL_LEVEL ? "full" : state,
+    createElement("span", "", createElement("strong", "", host), ` disk ${slot}`),
+    createBar([["", used]], capacity),
+    createElement("span", "muted", state === "up" ? fill : `${fill}, ${state}`),
+  );
+}
+
+function renderDisks({ hosts }) {
+  const filter = getElement("disk-filter").value.trim().toLowerCase();
+  const getLevel = (disk) => (disk.capacity_bytes ? disk.used_bytes / disk.capacity_bytes : 0);
+  const disks = hosts
+    .filter((host) => host.name.toLowerCase().includes(filter))
+    .flatMap((host) => host.disks.map((disk) => ({ ...disk, host: host.name, level: getLevel(disk) })))
+    .sort((a, b) => b.level - a.level);
+  renderList("disks", listRows(disks, MAX_LIST_ROWS, createDiskRow), "None.");
+}
+
+function createImportRow({ volume, node, state, is_waiting_for_space: isWaiting, remaining_bytes: remaining }) {
+  return createElement(
+    "li",
+    "",
+    createElement("span", "", createElement("strong", "", volume), ` on ${node}`),
+    createElement("span", "", isWaiting && state !== "blocked" ? "waiting for space" : state),
+    createElement("span", "muted", `${formatSize(remaining)} left`),
+  );
+}
+
+function renderImports({ imports }) {
+  const remaining = formatSize(sumField(imports, "remaining_bytes"));
+  const sorted = imports.toSorted((a, b) => (a.state === "waiting") - (b.state === "waiting"));
+  getElement("import-panel").hidden = imports.length === 0;
+  getElement("import-count").textContent = `${formatNoun(imports.length, "replica")}, ${remaining} left`;
+  renderList("imports", listRows(sorted, MAX_LIST_ROWS, createImportRow), "None.");
 }
 
 function createResyncRow({ volume, node, size_bytes: size, progress }) {
@@ -271,7 +348,10 @@ async function refreshPage() {
     const [status, samples] = await Promise.all([fetchJson("v1/status/recent"), fetchJson("v1/latency")]);
     latestStatus = status;
     renderVerdict(...getVerdict(status));
-    for (const render of [renderSummary, renderProblems, renderResyncs, renderRacks]) render(status);
+    for (const render of [renderSummary, renderProblems, renderImports, renderResyncs, renderRacks, renderDisks]) {
+      render(status);
+    }
+    searchVolumes();
     renderLatency(status.node, samples);
     getElement("source").textContent = `As seen from ${status.node} at ${formatTime(new Date())}`;
     main.className = "";
@@ -290,4 +370,7 @@ getElement("latency-legend").append(
   ...LATENCY_SERIES.map((series) => createElement("span", series.join(" "), series.join(" "))),
 );
 getElement("filter").addEventListener("input", () => latestStatus && renderProblems(latestStatus));
+getElement("disk-filter").addEventListener("input", () => latestStatus && renderDisks(latestStatus));
+getElement("volume-search").addEventListener("input", searchVolumes);
+getElement("volume-search").value = new URLSearchParams(location.hash.slice(1)).get("volume") ?? "";
 refreshPage();

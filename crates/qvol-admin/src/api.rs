@@ -47,6 +47,7 @@ pub fn build_routers(service: &Arc<Service>) -> (Router, Router) {
         .routes(routes!(get_metrics))
         .routes(routes!(get_recent_status))
         .routes(routes!(get_latency))
+        .merge(volume_lookup::build_router())
         .merge(page::build_router().into());
     let (full, mut document) = (read_only.clone())
         .routes(routes!(get_node))

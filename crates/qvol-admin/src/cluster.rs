@@ -190,6 +190,10 @@ impl Cluster {
             match next {
                 Some((node, Some(status))) => {
                     named_nodes = list_named_nodes(&status, name);
+                    if coverage == Coverage::AllHosts {
+                        // Only a client's own node knows its VM name.
+                        named_nodes.extend(status.volumes.iter().flat_map(|it| &it.frontends));
+                    }
                     named_nodes.retain(|node| catalog.hosts.contains_key(node));
                     answers.insert(node, status);
                 }

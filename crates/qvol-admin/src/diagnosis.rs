@@ -11,7 +11,12 @@ use qvol_core::{
     ReplicaCondition, VolumeState,
 };
 
-use crate::{paths::PathFaults, survey::Survey, *};
+use crate::{
+    paths::PathFaults,
+    problem_groups::{FailedRacks, list_root_defects},
+    survey::Survey,
+    *,
+};
 
 /// Well below the 30 s after which a guest remounts its disk read-only.
 const STALL_THRESHOLD: Duration = Duration::from_secs(5);
@@ -25,7 +30,7 @@ pub fn build_status(
 ) -> StatusReport {
     let volumes = survey.list_volumes();
     let hosts = survey.list_hosts(&volumes);
-    let mut problems = diagnose_hosts(&hosts);
+    let (mut problems, failed_racks) = diagnose_hosts(&hosts, &volumes);
     let mut current = Vec::new();
     for group in survey.group_by_name(&volumes) {
         problems.extend(group.diagnose());
@@ -51,7 +56,7 @@ pub fn build_status(
                 size_bytes: volume.size_bytes,
             })
         }));
-        let mut volume_problems = diagnose_volume(volume);
+        let mut volume_problems = diagnose_volume_in_racks(volume, &failed_racks);
         names::add_deletion_advice(&mut volume_problems, surveyed, &recovered_names);
         mixed_versions::advise_upgrade(survey, surveyed, &mut volume_problems);
         problems.extend(volume_problems);
@@ -77,7 +82,8 @@ pub fn build_status(
     qualify_actions(&mut problems);
     problems.sort_by_key(|problem| (problem.severity, problem.kind, Reverse(problem.age_seconds)));
     resyncs.sort_by_key(|resync| !resync.progress.is_running);
-    StatusReport { node, store, hosts, volumes: counts, resyncs, imports, problems }
+    let problem_groups = group_problems(&problems);
+    StatusReport { node, store, hosts, volumes: counts, resyncs, imports, problems, problem_groups }
 }
 
 /// Marks the advice that another of `problems` keeps from working.
@@ -113,20 +119,27 @@ impl Problem {
             VolumeRebuilding | HostDraining | DiskDraining | EmptyHostUnreachable
             | MigrationDeclared => Severity::Info,
         };
-        Self { severity, kind, subject, age_seconds: None, cause, action }
+        Self { severity, kind, subject, age_seconds: None, cause, shared_cause: None, action }
     }
 }
 
 /// Returns what is wrong with one volume.
 pub fn diagnose_volume(volume: &VolumeReport) -> Vec<Problem> {
+    diagnose_volume_in_racks(volume, &FailedRacks::new())
+}
+
+fn diagnose_volume_in_racks(volume: &VolumeReport, failed_racks: &FailedRacks<'_>) -> Vec<Problem> {
     let name = &volume.name;
     let mut problems = Vec::new();
     if let Some((kind, summary, action)) = diagnose_state(volume) {
-        let details: Vec<String> = volume.replicas.iter().filter_map(describe_defect).collect();
-        let separator = if details.is_empty() { "" } else { ": " };
-        let cause = format!("{summary}{separator}{}", details.join(", "));
+        let format_cause = |defects: Vec<String>| {
+            let separator = if defects.is_empty() { "" } else { ": " };
+            format!("{summary}{separator}{}", defects.join(", "))
+        };
+        let cause = format_cause(volume.replicas.iter().filter_map(describe_defect).collect());
+        let shared_cause = Some(format_cause(list_root_defects(volume, failed_racks)));
         let problem = Problem::new(kind, format!("volume {name}"), cause, action);
-        problems.push(Problem { age_seconds: volume.state_age_seconds, ..problem });
+        problems.push(Problem { age_seconds: volume.state_age_seconds, shared_cause, ..problem });
     }
     if volume.failed_read_count > 0 {
         problems.push(Problem::new(
@@ -302,7 +315,22 @@ pub fn describe_defect(replica: &ReplicaReport) -> Option<String> {
 }
 
 /// Reports full and unreachable hosts. A rack that is entirely unreachable is one problem.
-fn diagnose_hosts(hosts: &[HostReport]) -> Vec<Problem> {
+fn diagnose_hosts<'a>(
+    hosts: &'a [HostReport],
+    volumes: &[surveyed_volume::SurveyedVolume],
+) -> (Vec<Problem>, FailedRacks<'a>) {
+    let mut silences: BTreeMap<&str, Option<u64>> = BTreeMap::new();
+    for replica in volumes.iter().flat_map(|volume| &volume.report.replicas) {
+        let longest = silences.entry(&replica.node).or_default();
+        *longest = replica.silence_seconds.max(*longest);
+    }
+    let get_silence = |host: &HostReport| {
+        silences
+            .get(&*host.name)
+            .filter(|_| host.state == HostState::Unreachable)
+            .and_then(|it| *it)
+    };
+    let mut failed_racks = FailedRacks::new();
     let mut racks: BTreeMap<&str, Vec<&HostReport>> = BTreeMap::new();
     for host in hosts {
         racks.entry(&host.rack).or_default().push(host);
@@ -318,12 +346,16 @@ fn diagnose_hosts(hosts: &[HostReport]) -> Vec<Problem> {
                 format!("none of its {} hosts answers", hosts.len()),
                 "check the rack's power and switch".into(),
             );
-            problems.insert(0, problem);
+            let age_seconds = hosts.iter().filter_map(|host| get_silence(host)).min();
+            problems.insert(0, Problem { age_seconds, ..problem });
+            failed_racks.extend(hosts.iter().map(|host| (host.name.as_str(), rack)));
         } else {
-            problems.extend(hosts.into_iter().filter_map(diagnose_host));
+            problems.extend(hosts.into_iter().filter_map(|host| {
+                Some(Problem { age_seconds: get_silence(host), ..diagnose_host(host)? })
+            }));
         }
     }
-    problems
+    (problems, failed_racks)
 }
 
 fn diagnose_host(host: &HostReport) -> Option<Problem> {

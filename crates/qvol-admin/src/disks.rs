@@ -65,6 +65,15 @@ pub struct HostDiskReport {
     pub copied_replica_count: usize,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DiskFillReport {
+    pub slot: u8,
+    pub state: DiskState,
+    /// Both sizes are null unless the disk has been opened.
+    pub capacity_bytes: Option<u64>,
+    pub used_bytes: Option<u64>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AddDiskRequest {
@@ -109,6 +118,16 @@ impl Survey {
         disks.sort_by(|left, right| (&left.host, left.slot).cmp(&(&right.host, right.slot)));
         disks
     }
+}
+
+pub(crate) fn list_fill_levels(status: &HostStatus) -> Vec<DiskFillReport> {
+    let describe_fill = |slot: &Slot| {
+        let is_draining = status.host.disks.get(slot) == Some(&DiskMode::Draining);
+        let HostDiskReport { slot, state, capacity_bytes, used_bytes, .. } =
+            describe_disk(&status.host.name, Some(status), *slot, is_draining, 0);
+        DiskFillReport { slot, state, capacity_bytes, used_bytes }
+    };
+    status.shards.keys().map(describe_fill).collect()
 }
 
 fn describe_disk(

@@ -18,6 +18,10 @@ pub struct ImportReport {
     pub remaining_bytes: u64,
     /// The offset in the volume of the block at which a `blocked` import has stopped.
     pub blocked_offset: Option<u64>,
+    /// Its disk is short of space, and has none for the next chunk.
+    pub is_waiting_for_space: bool,
+    /// The offset in the volume of its first unconfirmed block. A read of that block may wait.
+    pub unconfirmed_offset: Option<u64>,
 }
 
 pub(crate) fn list_imports(survey: &Survey) -> Vec<ImportReport> {
@@ -31,6 +35,8 @@ pub(crate) fn list_imports(survey: &Survey) -> Vec<ImportReport> {
             state: import.state,
             remaining_bytes: import.remaining_bytes,
             blocked_offset: import.blocked_offset,
+            is_waiting_for_space: import.is_waiting_for_space,
+            unconfirmed_offset: import.unconfirmed_offset,
         })
     });
     reports.collect()

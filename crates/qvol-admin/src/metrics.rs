@@ -275,6 +275,7 @@ fn write_disks(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result 
         writer.write_gauges(name, help, "slot", series)
     };
     write_gauges("slot_up", "1 if the disk is open and does not hang.", |is_up, _| is_up.into())?;
+    write_gauges("slot_full", "1 if only the reserve is left on the disk.", |_, disk| disk.space.is_full.into())?;
     write_gauges("slot_draining", "1 if the disk is draining.", |_, disk| (disk.info.mode == qvol_core::DiskMode::Draining).into())?;
     write_gauges("slot_replicas", "Replicas on the disk.", |_, disk| disk.replica_count as u64)?;
     write_gauges("slot_capacity_bytes", "Size of the disk's file system.", |_, disk| disk.space.capacity_bytes)?;

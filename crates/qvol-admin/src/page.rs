@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{Router, http::header, routing::get};
 use tokio::{sync::Mutex, time::Instant};
 
-use crate::{ApiResult, StatusReport};
+use crate::ApiResult;
 
 /// However many browsers poll, the node surveys the hosts at most this often for them.
 const CACHE_LIFETIME: Duration = Duration::from_secs(2);
@@ -29,23 +29,26 @@ pub fn build_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
     })
 }
 
-#[derive(Default)]
-pub struct StatusCache(Mutex<Option<(Instant, Arc<StatusReport>)>>);
+pub struct SurveyCache<T>(Mutex<Option<(Instant, Arc<T>)>>);
 
-impl StatusCache {
+impl<T> SurveyCache<T> {
+    pub fn new() -> Self {
+        Self(Mutex::new(None))
+    }
+
     /// Concurrent callers share one `build`.
     pub async fn get_or_build(
         &self,
-        build: impl Future<Output = ApiResult<StatusReport>>,
-    ) -> ApiResult<Arc<StatusReport>> {
+        build: impl Future<Output = ApiResult<T>>,
+    ) -> ApiResult<Arc<T>> {
         let mut entry = self.0.lock().await;
-        if let Some((built_at, status)) = &*entry
+        if let Some((built_at, value)) = &*entry
             && built_at.elapsed() < CACHE_LIFETIME
         {
-            return Ok(status.clone());
+            return Ok(value.clone());
         }
-        let status = Arc::new(build.await?);
-        *entry = Some((Instant::now(), status.clone()));
-        Ok(status)
+        let value = Arc::new(build.await?);
+        *entry = Some((Instant::now(), value.clone()));
+        Ok(value)
     }
 }

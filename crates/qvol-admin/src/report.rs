@@ -21,6 +21,9 @@ pub struct StatusReport {
     pub imports: Vec<crate::ImportReport>,
     /// The most severe first.
     pub problems: Vec<Problem>,
+    /// `problems`, with those of one kind and one `shared_cause` merged. The most severe first.
+    #[serde(default)]
+    pub problem_groups: Vec<crate::ProblemGroup>,
 }
 
 /// The coordination store as the answering node last saw it.
@@ -107,6 +110,9 @@ pub struct HostReport {
     pub free_bytes: Option<u64>,
     pub resync_limits: Option<ResyncLimitsReport>,
     pub disk: Option<DiskReport>,
+    /// By slot. Empty if the host did not answer.
+    #[serde(default)]
+    pub disks: Vec<crate::DiskFillReport>,
 }
 
 impl HostReport {
@@ -168,6 +174,9 @@ pub struct VolumeReport {
     pub original_name: Option<String>,
     /// This, `epoch` and `generation` are 0 if no node that holds the volume answered.
     pub size_bytes: u64,
+    /// The space of its largest replica. Null if none answered.
+    #[serde(default)]
+    pub used_bytes: Option<u64>,
     /// `healthy`, `rebuilding`, `degraded`, `unavailable` or `unknown`.
     #[schema(value_type = String)]
     pub state: VolumeState,
@@ -185,6 +194,9 @@ pub struct VolumeReport {
     /// Former writers and destinations that have not ended. Oldest first.
     pub fenced_clients: Vec<String>,
     pub connected_clients: Vec<String>,
+    /// All of those clients, with their hosts and VM names.
+    #[serde(default)]
+    pub clients: Vec<ClientReport>,
     /// The ID that guests must have. Null until a guest writes or migrates, or a handover.
     pub guest_id: Option<String>,
     /// The destination of a declared migration.
@@ -213,6 +225,27 @@ pub struct VolumeReport {
     pub snapshots: Vec<crate::SnapshotReport>,
     /// Recent takeovers and membership changes, oldest first. Empty in lists.
     pub events: Vec<EventReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ClientRole {
+    Writer,
+    Successor,
+    Reader,
+    Fenced,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ClientReport {
+    /// What `unfence` takes.
+    pub id: String,
+    pub role: ClientRole,
+    pub is_connected: bool,
+    /// The node that last served it, or the id of a `qvol attach`. Null for an unrecorded reader.
+    pub host: Option<String>,
+    /// QEMU's `-name`, while the client is connected to a node's Unix socket.
+    pub vm_name: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -284,6 +317,9 @@ pub struct ReplicaReport {
     /// The volume is a clone, and this disk has no whole copy of its image yet.
     #[serde(default)]
     pub lacks_image: bool,
+    /// How long the controller has had no answer from it, while it is unreachable.
+    #[serde(default)]
+    pub silence_seconds: Option<u64>,
     pub allocated_bytes: Option<u64>,
     pub resync: Option<ResyncProgress>,
 }
@@ -385,6 +421,9 @@ pub struct Problem {
     /// A lower bound on how long it has lasted, if one is known.
     pub age_seconds: Option<u64>,
     pub cause: String,
+    /// What it may have in common with other problems of its kind. Null if that is `cause`.
+    #[serde(default)]
+    pub shared_cause: Option<String>,
     pub action: String,
 }
 

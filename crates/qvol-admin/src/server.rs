@@ -8,7 +8,7 @@ use qvol_transport::credentials::Credentials;
 use tokio::sync::Semaphore;
 
 use crate::{
-    api, cluster::Cluster, latency::LatencyHistory, listener, page::StatusCache, service::Service,
+    api, cluster::Cluster, latency::LatencyHistory, listener, page::SurveyCache, service::Service,
 };
 
 /// Each survey of 600 hosts holds tens of megabytes.
@@ -52,7 +52,8 @@ pub async fn serve(options: ServerOptions) -> io::Result<()> {
         spreading_images: Default::default(),
         held_origins: Default::default(),
         quota_locks: Default::default(),
-        status_cache: StatusCache::default(),
+        status_cache: SurveyCache::new(),
+        volume_cache: SurveyCache::new(),
     });
     let (full_router, read_only_router) = api::build_routers(&service);
     let serve_read_only = async {

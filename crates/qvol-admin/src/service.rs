@@ -6,7 +6,7 @@ use qvol_catalog::Catalog;
 use qvol_core::LoopMetrics;
 use qvol_transport::credentials::Credentials;
 
-use crate::{cluster::Cluster, latency::LatencyHistory, page::StatusCache};
+use crate::{cluster::Cluster, latency::LatencyHistory, page::SurveyCache};
 
 pub struct Service {
     pub cluster: Cluster,
@@ -15,7 +15,8 @@ pub struct Service {
     pub credentials: Credentials,
     pub seeds: Vec<crate::Seed>,
     pub latency: LatencyHistory,
-    pub status_cache: StatusCache,
+    pub status_cache: SurveyCache<crate::StatusReport>,
+    pub volume_cache: SurveyCache<Vec<crate::volume_lookup::VolumeSummary>>,
     pub quota_locks: crate::tenant_locks::QuotaLocks,
     pub spreading_images: crate::clones::SpreadingImages,
     pub held_origins: crate::images::HeldOrigins,

@@ -13,7 +13,9 @@ use qvol_core::{
 use crate::{
     names::NameGroup,
     surveyed_volume::SurveyedVolume,
-    writer_reports::{describe_successor, format_clients, list_migration_blockers},
+    writer_reports::{
+        describe_clients, describe_successor, format_clients, list_migration_blockers,
+    },
     *,
 };
 
@@ -193,6 +195,7 @@ impl Survey {
             tenant: config.tenant.map(|id| self.catalog.policy.format_tenant(id)),
             original_name: config.original_name.clone(),
             size_bytes: config.size_bytes,
+            used_bytes: replicas.iter().filter_map(|replica| replica.allocated_bytes).max(),
             state,
             state_age_seconds: state_age.map(|age| age.as_secs()),
             epoch: config.version.epoch.number,
@@ -203,6 +206,11 @@ impl Survey {
             writing_clients: format_clients(&writer.holders),
             fenced_clients: format_clients(&writer.fences),
             connected_clients: connected_clients.map(ToString::to_string).collect(),
+            clients: describe_clients(
+                self,
+                writer,
+                controller.map_or(&[], |it| &it.connected_clients),
+            ),
             guest_id: writer.guest_id.clone(),
             successor: writer.successor.as_ref().map(|it| describe_successor(self, it)),
             migration_blockers: format_clients(list_migration_blockers(writer)),
@@ -309,6 +317,8 @@ impl Survey {
             is_copied: own_status.is_some_and(|it| it.condition == ReplicaCondition::Copied),
             is_disk_unavailable: !has_answered && self.answers.contains_key(&member.node),
             lacks_image,
+            silence_seconds: (member_status.map(|status| status.silence.as_secs()))
+                .filter(|seconds| *seconds > 0 && state == ReplicaState::Unreachable),
             allocated_bytes: own_status.map(|status| status.allocated_bytes),
             resync: own_status.and_then(|status| status.resync).map(|resync| ResyncProgress {
                 is_running: resync.is_running,
@@ -331,6 +341,7 @@ impl Survey {
             is_disk_unavailable: !self.has_listed_replicas(*node)
                 && self.answers.contains_key(node),
             lacks_image: false,
+            silence_seconds: None,
             allocated_bytes: None,
             resync: None,
         });
@@ -340,6 +351,7 @@ impl Survey {
             tenant: location.tenant.map(|id| self.catalog.policy.format_tenant(id)),
             original_name: None,
             size_bytes: 0,
+            used_bytes: None,
             state: VolumeState::Unknown,
             state_age_seconds: None,
             epoch: 0,
@@ -350,6 +362,7 @@ impl Survey {
             writing_clients: Vec::new(),
             fenced_clients: Vec::new(),
             connected_clients: Vec::new(),
+            clients: Vec::new(),
             guest_id: None,
             successor: None,
             migration_blockers: Vec::new(),
@@ -462,6 +475,7 @@ fn describe_host(
         capacity_bytes: status.map(|status| status.space.capacity_bytes),
         free_bytes: status.map(|status| status.space.free_bytes),
         disk: status.map(disk_copies::describe_disk),
+        disks: status.map(disks::list_fill_levels).unwrap_or_default(),
         resync_limits: status.map(|status| ResyncLimitsReport {
             concurrency: status.resync_limits.concurrency,
             max_bytes_per_second: status.resync_limits.max_rate.0,

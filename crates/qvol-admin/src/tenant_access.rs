@@ -51,6 +51,7 @@ fn classify_route(method: &Method, route: &str) -> Option<Access> {
             ("GET", "/" | "/status.css" | "/status.js" | "/openapi.json" | "/metrics")
                 | ("GET", "/v1/node" | "/v1/hosts/{name}/nbd" | "/v1/capacity" | "/v1/tenants")
                 | ("GET", "/v1/status" | "/v1/status/recent" | "/v1/latency" | "/v1/top")
+                | ("GET", "/v1/status/volumes")
                 | ("GET", "/v1/volumes" | "/v1/snapshots" | "/v1/images")
                 | ("POST", "/v1/volumes")
                 | ("DELETE", "/v1/intents/create/{name}")
@@ -172,5 +173,15 @@ pub fn restrict_status(status: StatusReport, survey: &Survey) -> StatusReport {
     let mut problems = Vec::from_iter(reports.flat_map(|report| diagnose_volume(&report)));
     problems.sort_by_key(|problem| (problem.severity, problem.kind));
     let store = StoreReport { error: None, ..store };
-    StatusReport { node, store, hosts, volumes, resyncs, imports: Vec::new(), problems }
+    let problem_groups = group_problems(&problems);
+    StatusReport {
+        node,
+        store,
+        hosts,
+        volumes,
+        resyncs,
+        imports: Vec::new(),
+        problems,
+        problem_groups,
+    }
 }

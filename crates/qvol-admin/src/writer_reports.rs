@@ -1,11 +1,41 @@
 //! What reports say about a volume's writer, its successor and its fences.
 
-use qvol_core::{ClientRecord, GuestName, MAX_FENCE_COUNT, Successor, WriterState};
+use qvol_core::{ClientId, ClientRecord, GuestName, MAX_FENCE_COUNT, Successor, WriterState};
 
 use crate::{survey::Survey, *};
 
 pub fn format_clients<'a>(records: impl IntoIterator<Item = &'a ClientRecord>) -> Vec<String> {
     records.into_iter().map(|record| record.client.to_string()).collect()
+}
+
+/// Returns the recorded clients, and then the `connected` ones that have no record.
+pub fn describe_clients(
+    survey: &Survey,
+    writer: &WriterState,
+    connected: &[ClientId],
+) -> Vec<ClientReport> {
+    let successor = writer.successor.as_ref().and_then(|it| it.record.as_ref());
+    let records = (writer.holders.iter().map(|record| (record, ClientRole::Writer)))
+        .chain(successor.map(|record| (record, ClientRole::Successor)))
+        .chain(writer.readers.iter().map(|record| (record, ClientRole::Reader)))
+        .chain(writer.fences.iter().map(|record| (record, ClientRole::Fenced)));
+    let is_recorded = |client: &ClientId| records.clone().any(|(it, _)| it.client.may_be(client));
+    let unrecorded = connected.iter().filter(|client| !is_recorded(client));
+    let clients = (records.clone().map(|(it, role)| (&it.client, role, Some(it.session.frontend))))
+        .chain(unrecorded.map(|client| (client, ClientRole::Reader, None)));
+    let reports = clients.map(|(client, role, frontend)| {
+        let mut names =
+            frontend.and_then(|it| survey.answers.get(&it)).into_iter().flat_map(|it| &it.vm_names);
+        let name = names.find(|(process, _)| client.get_process() == Some(process));
+        ClientReport {
+            id: client.to_string(),
+            role,
+            is_connected: connected.iter().any(|it| it.may_be(client)),
+            host: frontend.map(|node| survey.get_name(node)),
+            vm_name: name.map(|(_, name)| name.clone()),
+        }
+    });
+    reports.collect()
 }
 
 pub fn describe_successor(survey: &Survey, successor: &Successor) -> SuccessorReport {

@@ -45,6 +45,9 @@ pub struct HostStatus {
     /// The host's wall clock, in seconds since 1970.
     pub unix_time: u64,
     pub certificate_expiries: Vec<CertificateExpiry>,
+    /// QEMU's `-name` of each client on this node's Unix socket that has one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub vm_names: Vec<(crate::ProcessId, String)>,
 }
 
 impl HostStatus {
@@ -198,6 +201,9 @@ pub struct MemberStatus {
     pub state: MemberState,
     /// Its host is alive, and answers only now and then or much later than the others.
     pub is_slow: bool,
+    /// How long this controller and its predecessors have had no answer from it.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub silence: Duration,
     pub complete_index: LogIndex,
 }
 
@@ -273,6 +279,12 @@ pub struct ImportStatus {
     pub remaining_bytes: u64,
     /// The offset in the volume of the block that causes [`ImportState::Blocked`].
     pub blocked_offset: Option<u64>,
+    /// Its disk is short of space, and has none for the next chunk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_waiting_for_space: bool,
+    /// The offset in the volume of the first unconfirmed block.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unconfirmed_offset: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Finds what a shard's own I/O does not: a moved file, a failed idle disk, and a marker's bad sector.
 //!
-//! It never writes: a file system shuts down if it cannot write its journal, so even a write to a
-//! separate file could make a short outage permanent.
+//! It reads often, and has the shard write rarely: a file system shuts down if it cannot write its
+//! journal, so any write can make a short outage last until a remount.
 
 use std::{
     fs::OpenOptions,
@@ -25,6 +25,7 @@ use crate::{
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+const WRITE_PROBE_INTERVAL: Duration = Duration::from_secs(300);
 const BLOCK_BYTES: u64 = 4096;
 
 #[repr(align(4096))]
@@ -47,13 +48,19 @@ pub(crate) struct DiskWatch {
     file_state: FileState,
     /// Of the data directory, and of the state directory.
     probes: Option<[DiskProbe; 2]>,
+    next_write_time: Duration,
 }
 
 impl DiskWatch {
     /// A storage without `marker` has no files to probe.
     pub fn start(check_files: FileCheck, marker: Option<&MarkerOptions>) -> io::Result<Self> {
         let probes = marker.map(start_probes).transpose()?;
-        Ok(Self { check_files, file_state: FileState::Unpinned, probes })
+        Ok(Self {
+            check_files,
+            file_state: FileState::Unpinned,
+            probes,
+            next_write_time: WRITE_PROBE_INTERVAL,
+        })
     }
 
     /// Returns whether a file is moved, and updates [`Self::is_pinned`].
@@ -80,6 +87,16 @@ impl DiskWatch {
         self.probes.as_mut().map_or([false; 2], |probes| probes.each_mut().map(poll_failure))
     }
 
+    /// Returns whether the shard should write to both disks now. A device may fail only its writes.
+    pub fn poll_write_probe(&mut self, now: Duration) -> bool {
+        let is_idle = |[data, _]: &[DiskProbe; 2]| now >= data.active_at + PROBE_INTERVAL;
+        let is_due = now >= self.next_write_time && self.probes.as_ref().is_some_and(is_idle);
+        if is_due {
+            self.next_write_time = now + WRITE_PROBE_INTERVAL;
+        }
+        is_due
+    }
+
     /// Returns whether a probe since the last call could read another file, but not the marker.
     pub fn take_bad_marker_sector(&self) -> bool {
         self.probes.as_ref().is_some_and(|[_, state]| state.has_bad_sector.swap(false, Relaxed))
@@ -103,22 +120,29 @@ struct DiskProbe {
     sender: SyncSender<DiskId>,
     has_failed: Arc<AtomicBool>,
     has_bad_sector: Arc<AtomicBool>,
+    is_reading: Arc<AtomicBool>,
+    /// The current read has outlasted [`PROBE_INTERVAL`].
+    is_overdue: bool,
     last_marker: Option<DiskMarker>,
+    /// When the marker last advanced.
+    active_at: Duration,
     next_probe_time: Duration,
 }
 
 impl DiskProbe {
-    /// The disk has failed if none of the files from `list_paths` can be read.
+    /// The disk has failed if none of the files from `list_paths`, at least one, can be read.
     fn start(list_paths: impl Fn(DiskId) -> Vec<PathBuf> + Send + 'static) -> io::Result<Self> {
-        let (sender, receiver) = mpsc::sync_channel(0);
+        let (sender, receiver) = mpsc::sync_channel(1);
         let has_failed = Arc::new(AtomicBool::new(false));
         let failure_flag = has_failed.clone();
         let has_bad_sector = Arc::new(AtomicBool::new(false));
         let bad_sector_flag = has_bad_sector.clone();
+        let is_reading = Arc::new(AtomicBool::new(false));
+        let reading_flag = is_reading.clone();
         thread::Builder::new().name("disk-probe".into()).spawn(move || {
             for disk in receiver {
                 let paths = list_paths(disk);
-                let Some((path, other_paths)) = paths.split_first() else { continue };
+                let (path, other_paths) = (&paths[0], &paths[1..]);
                 let mut failure = read_block(path).err().filter(is_disk_failure);
                 if failure.is_some() && other_paths.iter().any(|it| read_block(it).is_ok()) {
                     bad_sector_flag.store(true, Relaxed);
@@ -129,13 +153,17 @@ impl DiskProbe {
                 {
                     tracing::error!(path = %path.display(), %error, "an idle disk has failed");
                 }
+                reading_flag.store(false, Relaxed);
             }
         })?;
         Ok(Self {
             sender,
             has_failed,
             has_bad_sector,
+            is_reading,
+            is_overdue: false,
             last_marker: None,
+            active_at: Duration::ZERO,
             next_probe_time: PROBE_INTERVAL,
         })
     }
@@ -146,19 +174,26 @@ impl DiskProbe {
         if self.last_marker.as_ref() != marker {
             self.last_marker = marker.cloned();
             self.next_probe_time = now + PROBE_INTERVAL;
+            (self.active_at, self.is_overdue) = (now, false);
             self.has_failed.store(false, Relaxed);
         } else if let Some(marker) = marker.filter(|_| now >= self.next_probe_time) {
             self.next_probe_time = now + PROBE_INTERVAL;
-            _ = self.sender.try_send(marker.header.disk);
+            self.is_overdue = self.is_reading.swap(true, Relaxed);
+            if !self.is_overdue {
+                _ = self.sender.try_send(marker.header.disk);
+            }
         }
-        self.has_failed.load(Relaxed)
+        self.has_failed.load(Relaxed) || (self.is_overdue && self.is_reading.load(Relaxed))
     }
 }
 
 pub(crate) fn read_block(path: &Path) -> io::Result<()> {
-    // Write access is refused if an error has made the file system read-only.
-    let flags = libc::O_DIRECT | libc::O_NOATIME;
-    let file = OpenOptions::new().read(true).write(true).custom_flags(flags).open(path)?;
+    // Write access is refused if an error has made the file system read-only, or the file is immutable.
+    let open_file =
+        |flags| OpenOptions::new().read(true).write(true).custom_flags(flags).open(path);
+    // Only the file's owner may set O_NOATIME.
+    let file =
+        open_file(libc::O_DIRECT | libc::O_NOATIME).or_else(|_| open_file(libc::O_DIRECT))?;
     let last_offset = file.metadata()?.len().saturating_sub(1) / BLOCK_BYTES * BLOCK_BYTES;
     let mut block = AlignedBlock([0; _]);
     // One bad sector is no failure of the disk.
@@ -167,5 +202,8 @@ pub(crate) fn read_block(path: &Path) -> io::Result<()> {
 
 /// Other errors, such as a shortage of descriptors, say nothing about the disk.
 fn is_disk_failure(error: &io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(libc::EIO | libc::ENXIO | libc::ENODEV | libc::EROFS))
+    matches!(
+        error.raw_os_error(),
+        Some(libc::EIO | libc::ENXIO | libc::ENODEV | libc::EROFS | libc::EPERM)
+    )
 }

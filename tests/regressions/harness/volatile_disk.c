@@ -5,6 +5,7 @@
 //                Up to 8 sectors can be given
 //   restore      ends `cut`
 //   read_error N fails N of 1000 reads
+//   write_error N   fails all writes if N is 1
 //   bad_start N, bad_end N   the sectors whose reads fail, until a write touches them
 //   io_delay N   delays each read and write by N microseconds
 #define FUSE_USE_VERSION 31
@@ -28,6 +29,7 @@ static char *disk;
 static size_t disk_size;
 static struct undo_record *undo_log;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+static volatile int has_write_errors;
 static volatile int is_cut, read_error_rate, io_delay, bad_start, bad_end, cut_sectors[8],
     cut_sector_count;
 
@@ -100,6 +102,8 @@ static int write_file(const char *path, const char *buffer, size_t length, off_t
       is_cut = 0;
     if (!strcmp(command, "read_error"))
       read_error_rate = value;
+    if (!strcmp(command, "write_error"))
+      has_write_errors = value;
     if (!strcmp(command, "cut_at") && cut_sector_count < 8)
       cut_sectors[cut_sector_count++] = value;
     if (!strcmp(command, "bad_start"))
@@ -115,6 +119,8 @@ static int write_file(const char *path, const char *buffer, size_t length, off_t
     usleep(io_delay);
   if (offset + length > disk_size || length % 512)
     return -EINVAL;
+  if (has_write_errors)
+    return -EIO;
   pthread_mutex_lock(&mutex);
   for (int i = 0; i < cut_sector_count; i++) {
     long kept_length = cut_sectors[i] * 512L - offset;

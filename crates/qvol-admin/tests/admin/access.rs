@@ -37,7 +37,10 @@ fn read_only_listener_serves_only_its_documented_operations() {
         }
     }
     served.sort();
-    assert_eq!(served, ["GET /metrics", "GET /v1/latency", "GET /v1/status/recent"]);
+    assert_eq!(
+        served,
+        ["GET /metrics", "GET /v1/latency", "GET /v1/status/recent", "GET /v1/status/volumes"]
+    );
 
     for reference in document.to_string().split("#/components/schemas/").skip(1) {
         let name = reference.split('"').next().unwrap();

@@ -75,6 +75,7 @@ impl Fleet {
                 incidents: Vec::new(),
                 unix_time: 1_800_000_000,
                 certificate_expiries: Vec::new(),
+                vm_names: Vec::new(),
                 counters: Counters::default(),
             };
             (get_node_id(index), status)
@@ -114,6 +115,7 @@ impl Fleet {
                 is_voter: true,
                 state: MemberState::Complete,
                 is_slow: false,
+                silence: Duration::ZERO,
                 complete_index: COMMIT_INDEX,
             })),
             connected_clients: Vec::new(),

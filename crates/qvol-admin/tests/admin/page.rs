@@ -2,12 +2,16 @@
 
 use std::{process::Command, thread, time::Duration};
 
-use qvol_core::{MemberState, ResyncStatus, VolumeState};
+use qvol_core::{ImportState, ImportStatus, MemberState, ResyncStatus, Slot, VolumeState};
 
 use crate::{assert_contains, fleet::Fleet, run_command, server::TestServer};
 
 /// Returns the document after the page's first refresh.
 fn render_page(server: &TestServer, screenshot_name: &str) -> String {
+    render_search(server, screenshot_name, "")
+}
+
+fn render_search(server: &TestServer, screenshot_name: &str, search: &str) -> String {
     let mut command = Command::new("chromium");
     // Chromium's sandbox does not start as root, which CI is.
     command.args([
@@ -22,7 +26,7 @@ fn render_page(server: &TestServer, screenshot_name: &str) -> String {
     if let Ok(directory) = std::env::var("QVOL_SCREENSHOT_DIRECTORY") {
         command.arg(format!("--screenshot={directory}/{screenshot_name}.png"));
     }
-    run_command(command.arg(&server.read_only_url))
+    run_command(command.arg(format!("{}/#volume={search}", server.read_only_url)))
 }
 
 #[test]
@@ -86,4 +90,39 @@ fn page_reports_that_its_node_does_not_answer() {
     let page = render_page(&TestServer::start(fleet), "no-answer");
     assert_contains(&page, "This node does not answer");
     assert_contains(&page, "<main class=\"outdated\"");
+}
+
+#[test]
+fn page_shows_groups_volumes_disks_and_imports() {
+    let mut fleet = Fleet::new(4);
+    for index in 0..30 {
+        fleet.add_volume(&format!("vm-{index}"), [0, 1, 2]);
+    }
+    fleet.silence_host(2);
+    fleet.get_host(3).shards.insert(Slot(0), qvol_core::ShardState::Running);
+    let disk = fleet.get_host(3).disks.entry(Slot(0)).or_default();
+    (disk.space.capacity_bytes, disk.space.free_bytes) = (100 << 30, 8 << 30);
+    fleet.get_replica(1, "vm-7").import = Some(ImportStatus {
+        state: ImportState::Copying,
+        remaining_bytes: 5 << 30,
+        blocked_offset: None,
+        is_waiting_for_space: true,
+        unconfirmed_offset: None,
+    });
+
+    let page = render_search(&TestServer::start(fleet), "lookup", "VM-2");
+    assert_eq!(page.matches("<li class=\"degraded\">").count(), 10);
+    for expected in [
+        "volume vm-0, volume vm-1, volume vm-10 and 27 more",
+        "<strong>vm-2</strong>",
+        "1.0 GiB of 200.0 GiB used. Controller: host0.",
+        "host0 (complete), host1 (complete), host2 (unreachable)",
+        ">and 1 more<",
+        "<ul id=\"disks\"><li class=\"full\"><span><strong>host3</strong> disk 0",
+        "92% of 100.0 GiB",
+        "<section id=\"import-panel\" class=\"panel\">",
+        "<strong>vm-7</strong> on host1</span><span>waiting for space",
+    ] {
+        assert_contains(&page, expected);
+    }
 }

@@ -204,3 +204,29 @@ fn clone_whose_image_no_replica_has_is_corrupt() {
     }
     assert_contains(&find_problem(fleet, "data_corrupt"), "is waiting for its image");
 }
+
+#[test]
+fn volumes_of_a_dead_host_or_rack_are_one_group_with_the_time_since_the_failure() {
+    let mut fleet = Fleet::build_large();
+    let volumes = fleet.hosts.values_mut().flat_map(|host| &mut host.volumes);
+    for status in volumes.flat_map(|volume| &mut volume.members) {
+        if status.member.node == get_node_id(33) {
+            status.silence = std::time::Duration::from_secs(75);
+        }
+    }
+    let status = TestServer::start(fleet).client.get_status().unwrap();
+    let groups = &status.problem_groups;
+    assert_eq!(groups.iter().map(|it| it.problem_count).sum::<usize>(), status.problems.len());
+    assert!(status.problems.len() > 900 && groups.len() < 20, "{groups:#?}");
+    let count_problems = |cause: &str| {
+        let matching = groups.iter().filter(|it| it.oldest.cause == cause);
+        Vec::from_iter(matching.map(|it| it.problem_count))
+    };
+    assert!(
+        matches!(count_problems("degraded: host33 is unreachable")[..], [(20..)]),
+        "{groups:#?}"
+    );
+    assert!(matches!(count_problems("degraded: rack rack7 is unreachable")[..], [(500..)]));
+    let host = groups.iter().find(|it| it.subjects == ["host host33"]).unwrap();
+    assert_eq!(host.oldest.age_seconds, Some(75));
+}

@@ -108,6 +108,7 @@ impl Gateway {
             path_faults: self.context.path_faults.to_vec(),
             unix_time: context.unix_time.wrapping_add_signed(self.clock_step_seconds),
             certificate_expiries: self.certificate_expiries.clone(),
+            vm_names: self.vm_names.clone(),
             incompatible_peers: self.incompatible_peers.clone(),
             closed_listeners: self.closed_listeners.clone(),
             duplicate_peers: (self.duplicate_peers.iter())

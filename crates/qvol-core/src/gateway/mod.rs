@@ -151,6 +151,7 @@ pub struct Gateway {
     incompatible_peers: Vec<crate::IncompatiblePeer>,
     closed_listeners: Vec<ClosedListener>,
     certificate_expiries: Vec<CertificateExpiry>,
+    vm_names: Vec<(crate::ProcessId, String)>,
     /// The seconds by which the wall clock has been set forward since the start.
     clock_step_seconds: i64,
     clock: Clock,
@@ -197,6 +198,7 @@ impl Gateway {
             incompatible_peers: Vec::new(),
             closed_listeners: Vec::new(),
             certificate_expiries: Vec::new(),
+            vm_names: Vec::new(),
             clock_step_seconds: 0,
             clock: Clock::new(start_time),
         }
@@ -449,6 +451,11 @@ impl Gateway {
     /// Only sets what the status reports.
     pub fn set_certificate_expiries(&mut self, expiries: Vec<CertificateExpiry>) {
         self.certificate_expiries = expiries;
+    }
+
+    /// Only sets what the status reports.
+    pub fn set_vm_names(&mut self, names: Vec<(crate::ProcessId, String)>) {
+        self.vm_names = names;
     }
 
     /// Only sets what the status reports.

@@ -153,9 +153,14 @@ impl<S: Storage> Disk<S> {
     pub fn save_witnesses(&mut self, now: Duration) {
         for (node, stamps) in self.witnesses.take_changes() {
             save_record(&mut self.storage, RecordKey::Witness(node), &stamps);
-            let started_at = self.witness_sync.map_or(now, |(_, started_at)| started_at);
-            self.witness_sync = Some((self.storage.request_sync(), started_at));
+            self.request_watched_sync(now);
         }
+    }
+
+    /// Requests a sync that no reply waits for. The disk counts as hung if it does not finish.
+    pub fn request_watched_sync(&mut self, now: Duration) {
+        let started_at = self.witness_sync.map_or(now, |(_, started_at)| started_at);
+        self.witness_sync = Some((self.storage.request_sync(), started_at));
     }
 
     pub fn get_resync_limits(&self, context: &Context) -> ResyncLimits {

@@ -13,6 +13,7 @@ mod restart;
 mod status_window;
 mod stream;
 mod turns;
+mod vm_names;
 
 use std::{
     cmp::Reverse,
@@ -97,6 +98,7 @@ pub struct Clients {
     policy: ExportPolicy,
     admission: Admission,
     processes: ProcessTable,
+    vm_names: vm_names::VmNames,
     usage: Rc<HostUsage>,
     open_count: u64,
     /// The node was given input after its last poll.
@@ -132,6 +134,7 @@ impl Clients {
             },
             admission: Admission::new(credentials, options.max_connections.into()),
             processes: ProcessTable::open()?,
+            vm_names: Default::default(),
             usage: Rc::default(),
             open_count: 0,
             needs_poll: false,
@@ -369,7 +372,16 @@ impl Clients {
             self.schedule(index);
             if let Err(reason) = self.connections[index].count_second() {
                 self.close_connection(index, &reason, node);
+            } else if let Phase::Negotiating(negotiation) = &mut self.connections[index].phase
+                && let Some((id, refusal)) = negotiation.count_opening_second()
+            {
+                self.answer_open(id, None, Err(refusal), node);
             }
+        }
+        let processes =
+            self.connections.iter().filter_map(|(_, it)| it.target.client.get_process());
+        if let Some(names) = self.vm_names.poll_names(processes) {
+            node.set_vm_names(names);
         }
     }
 

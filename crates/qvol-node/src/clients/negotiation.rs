@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{ExportPolicy, export_name::ExportName, stream::Stream};
 
+/// How long a client that has listed the exports waits for one of them. It outlasts a takeover.
+const LISTED_EXPORT_TIMEOUT_SECONDS: u32 = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
     Options,
@@ -84,7 +87,29 @@ impl Target {
     }
 }
 
+/// The export that a client has last asked for, after NBD_OPT_LIST.
+#[derive(Default)]
+pub struct ListedExport {
+    name: String,
+    waited_seconds: u32,
+}
+
+impl ListedExport {
+    fn check_timeout(&self) -> Result<(), Refusal> {
+        if self.waited_seconds <= LISTED_EXPORT_TIMEOUT_SECONDS {
+            return Ok(());
+        }
+        Err(Refusal::Unknown(format!(
+            "export {:.200?} did not answer within {LISTED_EXPORT_TIMEOUT_SECONDS} s; see `qvol status`",
+            self.name
+        )))
+    }
+}
+
 pub struct Negotiation {
+    /// `None` until the client lists the exports. It then asks for each in turn, as `nbdinfo --list`
+    /// does, so a volume without a majority must not block it. A guest lists none.
+    pub listed_export: Option<ListedExport>,
     pub step: Step,
     pub handshake: Handshake,
     pub peer: Peer,
@@ -101,7 +126,23 @@ impl Negotiation {
         output: &mut Output,
     ) -> Self {
         let handshake = Handshake::new(tls_policy, output);
-        Self { step: Step::Options, handshake, peer, tls_config, allows_multi_connection: false }
+        Self {
+            step: Step::Options,
+            handshake,
+            peer,
+            tls_config,
+            allows_multi_connection: false,
+            listed_export: None,
+        }
+    }
+
+    /// Called once a second. Returns the answer to an open that has timed out.
+    pub fn count_opening_second(&mut self) -> Option<(ConnectionId, Refusal)> {
+        let (Step::Opening(id), Some(export)) = (self.step, &mut self.listed_export) else {
+            return None;
+        };
+        export.waited_seconds += 1;
+        Some((id, export.check_timeout().err()?))
     }
 
     /// Time spent waiting for the cluster does not count towards the handshake's timeout.
@@ -128,6 +169,7 @@ impl Negotiation {
                 let names = node.list_volume_names(stream.find_tenant());
                 let names = names.iter().map(String::as_str).filter(|name| policy.allows(name));
                 self.handshake.answer_list(names, output);
+                self.listed_export = Some(ListedExport::default());
             }
             HandshakeEvent::Open(export_name) => match self.select_target(&export_name, policy) {
                 Ok(selected) => (*target, self.step) = (selected, Step::OpenRequested),
@@ -142,6 +184,14 @@ impl Negotiation {
         let name = &export.volume.name;
         if !policy.allows(name) {
             return Err(Refusal::Forbidden(format!("this socket does not serve volume {name:?}")));
+        }
+        if let Some(last) = &mut self.listed_export {
+            // libnbd follows a failed NBD_OPT_INFO with NBD_OPT_GO, which need not wait again.
+            let last =
+                std::mem::replace(last, ListedExport { name: text.into(), waited_seconds: 0 });
+            if last.name == text {
+                last.check_timeout()?;
+            }
         }
         let is_remote = matches!(self.peer, Peer::Address(_));
         self.allows_multi_connection =

@@ -105,8 +105,14 @@ impl Clients {
             let (phase, is_valid) = match phase {
                 SavedPhase::Negotiating { step, handshake, peer, allows_multi_connection } => {
                     let is_valid = is_allowed || handshake.requires_tls();
-                    let negotiation =
-                        Negotiation { step, handshake, peer, tls_config, allows_multi_connection };
+                    let negotiation = Negotiation {
+                        step,
+                        handshake,
+                        peer,
+                        tls_config,
+                        allows_multi_connection,
+                        listed_export: None,
+                    };
                     (Phase::Negotiating(Box::new(negotiation)), is_valid)
                 }
                 SavedPhase::Serving { id, volume, session, departure } => {

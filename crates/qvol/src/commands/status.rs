@@ -1,6 +1,9 @@
 //! `qvol status`: the whole cluster on one screen.
 
-use qvol_admin::{HostState, IntentReport, Problem, StatusReport};
+use qvol_admin::{
+    ErrorKind, HostState, ImportReport, IntentReport, Problem, ProblemGroup, StatusReport,
+    group_problems,
+};
 use qvol_core::MarkerState;
 
 use super::admin::*;
@@ -11,7 +14,7 @@ const MAX_PROBLEM_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
-    /// List every problem and resync, instead of what fits on one screen
+    /// List each problem, resync, import and unfinished intent, instead of what fits on one screen
     #[arg(long)]
     all: bool,
     /// List the unfinished creates, resizes, deletes and drains instead. Needs the store
@@ -29,8 +32,31 @@ impl StatusArgs {
                 .output
                 .print_report(&client.list_intents()?, |intents| format_intents(intents));
         }
-        self.output.print_report(&client.get_status()?, |status| format_status(status, self.all))
+        let status = client.get_status()?;
+        let intents = match (self.all && status.store.is_available).then(|| client.list_intents()) {
+            Some(Err(error)) if error.kind != ErrorKind::Forbidden => {
+                eprintln!("warning: cannot list the unfinished intents: {error}");
+                None
+            }
+            result => result.and_then(Result::ok),
+        };
+        self.output.print_report(&StatusWithIntents { status, intents }, |report| {
+            let text = format_status(&report.status, self.all);
+            match report.intents.as_deref() {
+                None | Some([]) => text,
+                Some(intents) => format!("{}\n\n{}", text.trim_end(), format_intents(intents)),
+            }
+        })
     }
+}
+
+#[derive(serde::Serialize)]
+struct StatusWithIntents {
+    #[serde(flatten)]
+    status: StatusReport,
+    /// Only with `--all`, while the store is up, and not for a tenant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    intents: Option<Vec<IntentReport>>,
 }
 
 fn format_intents(intents: &[IntentReport]) -> String {
@@ -65,17 +91,25 @@ fn format_status(status: &StatusReport, shows_all: bool) -> String {
         format_imports(&status.imports),
     );
     if status.problems.is_empty() {
-        return text + "Nothing needs attention.";
-    }
-    let shown = if shows_all {
-        status.problems.iter().collect()
+        text += "Nothing needs attention.\n";
+    } else if shows_all {
+        text.extend(status.problems.iter().map(format_problem));
     } else {
-        select_problems(&status.problems)
-    };
-    text.extend(shown.iter().map(|problem| format_problem(problem)));
-    if shown.len() < status.problems.len() {
-        text +=
-            &format!("and {} more; see `qvol status --all`", status.problems.len() - shown.len());
+        let groups = group_problems(&status.problems);
+        let shown = select_groups(&groups);
+        text.extend(shown.iter().map(|group| format_group(group)));
+        let shown_count: usize = shown.iter().map(|group| group.problem_count).sum();
+        if shown_count < status.problems.len() {
+            text += &format!(
+                "and {} more; see `qvol status --all`",
+                status.problems.len() - shown_count
+            );
+        }
+    }
+    if shows_all && !status.imports.is_empty() {
+        let rows = status.imports.iter().map(format_import);
+        let header = ["VOLUME", "HOST", "IMPORT", "LEFT", "FIRST UNCONFIRMED OFFSET"];
+        text += &format!("\n{}\n", format_table(header, rows).trim_end());
     }
     if shows_all && !status.resyncs.is_empty() {
         let rows = status.resyncs.iter().map(|resync| {
@@ -87,15 +121,26 @@ fn format_status(status: &StatusReport, shows_all: bool) -> String {
     text
 }
 
-/// Takes problems from each kind in turn, so that 500 degraded volumes do not hide a full disk.
-fn select_problems(problems: &[Problem]) -> Vec<&Problem> {
-    let kinds = problems.chunk_by(|left, right| left.kind == right.kind);
-    let mut ranked: Vec<(usize, &Problem)> =
-        kinds.flat_map(|kind| kind.iter().enumerate()).collect();
+/// Takes groups from each kind in turn, so that the volumes of 20 dead hosts do not hide a full disk.
+fn select_groups(groups: &[ProblemGroup]) -> Vec<&ProblemGroup> {
+    let kinds = groups.chunk_by(|left, right| left.oldest.kind == right.oldest.kind);
+    let mut ranked = Vec::from_iter(kinds.flat_map(|kind| kind.iter().enumerate()));
     ranked.sort_by_key(|(rank, _)| *rank);
     ranked.truncate(MAX_PROBLEM_COUNT);
-    ranked.sort_by_key(|(_, problem)| (problem.severity, problem.kind));
-    ranked.into_iter().map(|(_, problem)| problem).collect()
+    ranked.sort_by_key(|(_, group)| (group.oldest.severity, group.oldest.kind));
+    ranked.into_iter().map(|(_, group)| group).collect()
+}
+
+fn format_group(ProblemGroup { problem_count, subjects, oldest }: &ProblemGroup) -> String {
+    if *problem_count == 1 {
+        return format_problem(oldest);
+    }
+    let subject = match problem_count - subjects.len() {
+        0 => subjects.join(", "),
+        other_count => format!("{} and {other_count} more", subjects.join(", ")),
+    };
+    let action = format!("for {}: {}", oldest.subject, oldest.action);
+    format_problem(&Problem { subject, action, ..oldest.clone() })
 }
 
 pub fn format_problem(problem: &Problem) -> String {
@@ -169,21 +214,36 @@ fn format_resyncs(status: &StatusReport) -> String {
     }
 }
 
-/// Returns a line, or nothing if there is no import.
-fn format_imports(imports: &[qvol_admin::ImportReport]) -> String {
+fn get_import_label(import: &ImportReport) -> &'static str {
     use qvol_core::ImportState::{Blocked, Comparing, Confirming, Copying, Waiting};
+    match import.state {
+        Copying | Waiting if import.is_waiting_for_space => "waiting for space",
+        Copying => "copying",
+        Comparing => "comparing",
+        Waiting => "waiting",
+        Confirming => "confirming",
+        Blocked => "BLOCKED",
+    }
+}
+
+fn format_import(import: &ImportReport) -> [String; 5] {
+    [
+        import.volume.clone(),
+        import.node.clone(),
+        get_import_label(import).to_owned(),
+        format_size(import.remaining_bytes),
+        format_optional(import.unconfirmed_offset, |offset| offset.to_string()),
+    ]
+}
+
+/// Returns a line, or nothing if there is no import.
+fn format_imports(imports: &[ImportReport]) -> String {
     if imports.is_empty() {
         return String::new();
     }
-    let states = [
-        ("copying", Copying),
-        ("comparing", Comparing),
-        ("waiting", Waiting),
-        ("confirming", Confirming),
-        ("BLOCKED", Blocked),
-    ];
-    let counts =
-        states.map(|(label, state)| (label, imports.iter().filter(|it| it.state == state).count()));
+    let labels = ["copying", "comparing", "waiting", "waiting for space", "confirming", "BLOCKED"];
+    let counts = labels
+        .map(|label| (label, imports.iter().filter(|it| get_import_label(it) == label).count()));
     let remaining_bytes = imports.iter().map(|import| import.remaining_bytes).sum();
     format!("Imports  {}; {} left\n", format_counts(&counts), format_size(remaining_bytes))
 }
@@ -207,7 +267,8 @@ mod tests {
                 kind,
                 subject: format!("{kind:?}-{index}"),
                 age_seconds: Some(3725),
-                cause: "cause".into(),
+                cause: format!("cause {index}"),
+                shared_cause: (kind == ProblemKind::VolumeDegraded).then(|| "shared".into()),
                 action: "action".into(),
             })
         });
@@ -226,13 +287,17 @@ mod tests {
             resyncs: Vec::new(),
             imports: Vec::new(),
             problems: problems.collect(),
+            problem_groups: Vec::new(),
         };
 
         let text = format_status(&status, false);
         assert!(text.lines().count() <= 24, "{text}");
-        for expected in
-            ["VolumeUnavailable-0, for 1h 2m", "HostFull-0", "VolumeDegraded-0", "4293 more"]
-        {
+        for expected in [
+            "VolumeUnavailable-0, for 1h 2m",
+            "HostFull-0",
+            "VolumeDegraded-2 and 3997 more, for 1h 2m: shared",
+            "and 294 more;",
+        ] {
             assert!(text.contains(expected), "{text}");
         }
         assert!(format_status(&status, true).contains("VolumeDegraded-3999"));

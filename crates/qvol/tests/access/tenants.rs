@@ -137,6 +137,12 @@ fn every_route_refuses_a_tenant_or_hides_other_volumes() {
         assert_reveals_nothing(&metrics);
     }
     assert_eq!(send_request(&node, &admin, "GET", "/").0, 200);
+    let (search, operator) =
+        ("/v1/status/volumes?search=", cluster.get_directory().join("credentials/admin"));
+    assert_contains(&send_request(&node, &operator, "GET", search).1, "secret");
+    let matches = send_request(&node, &admin, "GET", search).1;
+    assert_contains(&matches, "\"match_count\":1,");
+    assert_reveals_nothing(&matches);
 
     // The path names its own volume, and the body another's.
     let version = send_request(

@@ -91,6 +91,7 @@ impl Health {
     ) -> Option<VolumeStatus> {
         let group = replication.get_group();
         let config = group.get_committed_config()?.clone();
+        let elapsed = absences.list_elapsed(context, group);
         let members = config
             .get_members()
             .filter_map(|member| group.find_follower(member))
@@ -99,6 +100,8 @@ impl Health {
                 is_voter: config.has_voter(follower.get_member().replica),
                 state: follower.get_state(context),
                 is_slow: absences.is_slow(context, follower),
+                silence: (elapsed.iter().find(|it| it.member == follower.get_member()))
+                    .map_or(Duration::ZERO, |it| it.silence),
                 complete_index: follower.get_complete_index(),
             })
             .collect();

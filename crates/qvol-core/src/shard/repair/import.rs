@@ -142,6 +142,10 @@ impl Replica {
         };
         Some(ImportStatus {
             state,
+            is_waiting_for_space: (progress.as_ref())
+                .is_some_and(|it| it.is_space_short && it.max_chunk_bytes == 0),
+            unconfirmed_offset: (self.record.unconfirmed_blocks.iter().next())
+                .map(|blocks| blocks.start * BLOCK_BYTES),
             remaining_bytes: progress.map_or(0, |it| it.remaining_bytes),
             blocked_offset: self.import.failed_block.map(|block| block * BLOCK_BYTES),
         })

@@ -3,7 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use qvol_admin::{
-    ReplicaReport, ReplicaRole, ReplicaState, VolumeReport, diagnose_volume, has_unfinished_import,
+    ClientReport, ClientRole, ReplicaReport, ReplicaRole, ReplicaState, VolumeReport,
+    diagnose_volume, has_unfinished_import,
 };
 
 use crate::commands::{
@@ -27,10 +28,7 @@ pub fn format_list(volumes: &[VolumeReport]) -> String {
                 volume.name.clone()
             },
             format_volume_size(volume),
-            format_optional(
-                volume.replicas.iter().filter_map(|it| it.allocated_bytes).max(),
-                format_size,
-            ),
+            format_optional(volume.used_bytes, format_size),
             format_state(volume),
             format_optional(volume.controller.as_ref(), String::clone),
             format_optional(volume.writer.as_ref(), String::clone),
@@ -67,21 +65,37 @@ fn format_replica_state(replica: &ReplicaReport) -> String {
 }
 
 fn format_clients(volume: &VolumeReport) -> Option<String> {
-    let VolumeReport { writing_clients, fenced_clients, connected_clients, .. } = volume;
-    let successor = volume.successor.as_ref().map(|it| it.client.as_ref().unwrap_or(&it.name));
-    let readers = connected_clients.iter().filter(|client| {
-        !writing_clients.iter().chain(successor).chain(fenced_clients).any(|it| it == *client)
+    let successor = volume.successor.as_ref().filter(|it| it.client.is_none());
+    let expected = successor.map(|it| ClientReport {
+        id: it.name.clone(),
+        role: ClientRole::Successor,
+        is_connected: false,
+        host: None,
+        vm_name: None,
     });
-    let rows: Vec<_> = (writing_clients.iter().map(|client| (client, "writer")))
-        .chain(successor.map(|client| (client, "successor")))
-        .chain(readers.map(|client| (client, "reader")))
-        .chain(fenced_clients.iter().map(|client| (client, "fenced")))
-        .map(|(client, role)| {
-            let is_connected = if connected_clients.contains(client) { "yes" } else { "no" };
-            [role.to_owned(), is_connected.to_owned(), client.clone()]
-        })
-        .collect();
-    (!rows.is_empty()).then(|| format_table(["ROLE", "CONNECTED", "CLIENT"], rows))
+    let rows = Vec::from_iter(volume.clients.iter().chain(&expected).map(|client| {
+        [
+            format_variant(client.role),
+            if client.is_connected { "yes" } else { "no" }.to_owned(),
+            format_optional(client.host.as_ref(), String::clone),
+            format_optional(client.vm_name.as_ref(), String::clone),
+            format_client_id(client),
+        ]
+    }));
+    (!rows.is_empty()).then(|| format_table(["ROLE", "CONNECTED", "HOST", "VM", "CLIENT"], rows))
+}
+
+/// Omits the attributes of a process, except where `unfence` needs them.
+fn format_client_id(client: &ClientReport) -> String {
+    let id = client.id.parse::<qvol_core::ClientId>().ok();
+    let id = id.filter(|_| client.role != ClientRole::Fenced);
+    match id.as_ref().map(|id| (id.get_guest_name(), id.get_process())) {
+        Some((Some(guest), Some(_))) => guest.to_string(),
+        Some((None, Some(process))) => {
+            process.pid.map_or("a tool".into(), |pid| format!("a tool with pid {}", pid.number))
+        }
+        _ => client.id.clone(),
+    }
 }
 
 pub fn format_volume(volume: &VolumeReport) -> String {

@@ -19,6 +19,7 @@ pub struct ImportReport {
     /// The offset in the volume of the block at which a `blocked` import has stopped.
     pub blocked_offset: Option<u64>,
     /// Its disk is short of space, and has none for the next chunk.
+    #[serde(default)]
     pub is_waiting_for_space: bool,
     /// The offset in the volume of its first unconfirmed block. A read of that block may wait.
     pub unconfirmed_offset: Option<u64>,

@@ -110,8 +110,8 @@ pub(super) struct Disk<S> {
     pub reads: ReadQueue<QueryOwner>,
     is_start_durable: bool,
     sync_waiters: VecDeque<SyncWaiter>,
-    /// The position of the last witness record that is not durable, and since when one has waited.
-    witness_sync: Option<(WalPosition, Duration)>,
+    /// The position of the last witness record or probe that is not durable, and since when one has waited.
+    watched_sync: Option<(WalPosition, Duration)>,
     pub has_failed_probe: bool,
     pub is_pinned: bool,
     /// The storage's durable position, and when it last advanced.
@@ -136,7 +136,7 @@ impl<S: Storage> Disk<S> {
             reads: ReadQueue::default(),
             is_start_durable: false,
             sync_waiters: VecDeque::new(),
-            witness_sync: None,
+            watched_sync: None,
             has_failed_probe: false,
             is_pinned: false,
             last_progress: Default::default(),
@@ -159,8 +159,8 @@ impl<S: Storage> Disk<S> {
 
     /// Requests a sync that no reply waits for. The disk counts as hung if it does not finish.
     pub fn request_watched_sync(&mut self, now: Duration) {
-        let started_at = self.witness_sync.map_or(now, |(_, started_at)| started_at);
-        self.witness_sync = Some((self.storage.request_sync(), started_at));
+        let started_at = self.watched_sync.map_or(now, |(_, started_at)| started_at);
+        self.watched_sync = Some((self.storage.request_sync(), started_at));
     }
 
     pub fn get_resync_limits(&self, context: &Context) -> ResyncLimits {
@@ -224,7 +224,7 @@ impl<S: Storage> Disk<S> {
         if durable_position != self.last_progress.0 {
             self.last_progress = (durable_position, context.now);
         }
-        self.witness_sync.take_if(|(position, _)| *position <= durable_position);
+        self.watched_sync.take_if(|(position, _)| *position <= durable_position);
         let waiter =
             self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
         self.is_start_durable = true;
@@ -264,7 +264,7 @@ impl<S: Storage> Disk<S> {
     /// Whether a sync waits, and nothing has become durable for `timeout`.
     fn lacks_progress(&self, context: &Context, timeout: Duration) -> bool {
         let waiter = self.sync_waiters.front().map(|waiter| (waiter.position, waiter.started_at));
-        waiter.into_iter().chain(self.witness_sync).any(|(_, started_at)| {
+        waiter.into_iter().chain(self.watched_sync).any(|(_, started_at)| {
             context.get_elapsed(started_at.max(self.last_progress.1)) > timeout
         })
     }

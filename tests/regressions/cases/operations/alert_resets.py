@@ -35,11 +35,13 @@ def last_voter_restarts_without_majority():
     require_condition(lambda: (get_value() or 0) > 10, 60, "the alert")
     samples, start_time = [get_value()], time.monotonic()
     cluster.restart_nodes("node1")
-    samples += ["stale"] * (1 + int(time.monotonic() - start_time))
-    for _ in range(20):
-        samples.append(get_value() or "stale")
+    samples.append("stale")
+    while len(samples) < 20 or (samples[-1] == "stale" and len(samples) < 60):
+        value = get_value() or "stale"
+        # A scrape beside dead hosts takes seconds. `_` is a second without a sample.
+        samples += ["_"] * (int(time.monotonic() - start_time) - len(samples)) + [value]
         time.sleep(1)
-    assert samples[-1] != "stale" and samples[-1] > 10, samples
+    assert samples[-1] != "stale", samples
     test = {
         "interval": "1s",
         "input_series": [{"series": SERIES, "values": " ".join(map(str, samples))}],

@@ -44,6 +44,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Leaks are collected in the background](leak-collector.md)
 - [Importing the sparse layout online](online-import.md)
 - [Several disks on a host](several-disks.md)
+- [Raw block devices as disks](raw-devices.md)
 
 ## Damage and rollbacks
 

@@ -5,7 +5,7 @@
 
 use std::{
     fs::OpenOptions,
-    io,
+    io::{self, Seek, SeekFrom},
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{
@@ -104,9 +104,9 @@ impl DiskWatch {
 }
 
 fn start_probes(options: &MarkerOptions) -> io::Result<[DiskProbe; 2]> {
-    let MarkerOptions { directory, wal_path, .. } = options.clone();
+    let (directory, options) = (options.directory.clone(), options.clone());
     Ok([
-        DiskProbe::start(move |_| vec![wal_path.clone()])?,
+        DiskProbe::start(move |_| vec![options.get_wal_path()])?,
         DiskProbe::start(move |disk| {
             // The marker has only one block.
             let catalog_paths = list_catalog_paths(&directory);
@@ -192,9 +192,9 @@ pub(crate) fn read_block(path: &Path) -> io::Result<()> {
     let open_file =
         |flags| OpenOptions::new().read(true).write(true).custom_flags(flags).open(path);
     // Only the file's owner may set O_NOATIME.
-    let file =
+    let mut file =
         open_file(libc::O_DIRECT | libc::O_NOATIME).or_else(|_| open_file(libc::O_DIRECT))?;
-    let last_offset = file.metadata()?.len().saturating_sub(1) / BLOCK_BYTES * BLOCK_BYTES;
+    let last_offset = file.seek(SeekFrom::End(0))?.saturating_sub(1) / BLOCK_BYTES * BLOCK_BYTES;
     let mut block = AlignedBlock([0; _]);
     // One bad sector is no failure of the disk.
     file.read_at(&mut block.0, 0).or_else(|_| file.read_at(&mut block.0, last_offset)).map(drop)

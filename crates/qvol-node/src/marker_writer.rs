@@ -53,7 +53,7 @@ impl MarkerWriter {
             }
         })?;
         Ok(Self {
-            is_on_data_file_system: device == get_device(&options.wal_path),
+            is_on_data_file_system: device == get_device(&options.get_wal_path()),
             directory: options.directory,
             saved: None,
             runtime_copy: RuntimeCopy {

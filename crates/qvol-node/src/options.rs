@@ -25,7 +25,18 @@ pub struct MarkerOptions {
     pub directory: PathBuf,
     /// Belongs to this node alone, and is in memory.
     pub runtime_directory: PathBuf,
-    pub wal_path: PathBuf,
+    /// The data directory or device, which may be absent until the disk opens.
+    pub disk_path: PathBuf,
+    /// Returns the file or device that holds the WAL of `disk_path`.
+    pub find_wal_path: fn(&std::path::Path) -> PathBuf,
+    /// Takes the result of `find_wal_path`.
+    pub read_wal_identity: fn(&std::path::Path) -> std::io::Result<qvol_core::WalIdentity>,
+}
+
+impl MarkerOptions {
+    pub(crate) fn get_wal_path(&self) -> PathBuf {
+        (self.find_wal_path)(&self.disk_path)
+    }
 }
 
 #[derive(Debug)]

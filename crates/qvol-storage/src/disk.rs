@@ -111,7 +111,8 @@ pub enum Request {
     Write { file: FileId, offset: u64, buffers: Vec<Bytes>, is_durable: bool },
     /// Makes the file's completed writes durable. Succeeds if the file is missing.
     Sync { file: FileId },
-    /// Frees byte ranges, which then read as zeroes, and syncs the file. Succeeds if it is missing.
+    /// Frees byte ranges, which then read as zeroes except on a raw device, and syncs the file.
+    /// Succeeds if it is missing.
     Punch { file: FileId, ranges: Vec<Range<u64>> },
     /// Creates the file if it is missing, and durably allocates `bytes`, so that writes to them need
     /// no more space. It changes no content, and extends the file unless `keeps_length` is set.
@@ -288,6 +289,23 @@ pub enum OpenError {
          were copied into it; nothing was changed; restore one copy into an empty directory"
     )]
     DuplicateFile { path: PathBuf, file: FileId },
+    #[error("cannot use device {path}: {action} failed: {cause}")]
+    Device { path: PathBuf, action: &'static str, cause: std::io::Error },
+    #[error("device {0} is in use, for example by a mount, LVM, RAID or a qvol node")]
+    DeviceBusy(PathBuf),
+    #[error("device {0} has no valid superblock; if it is new, run `qvol format --device {0}`")]
+    DeviceNotFormatted(PathBuf),
+    #[error("device {0} holds a qvol disk; to destroy that, zero the device's first 8 MiB")]
+    DeviceFormatted(PathBuf),
+    #[error("device {path} holds a signature of type {kind}; nothing was changed; see `wipefs`")]
+    ForeignDevice { path: PathBuf, kind: String },
+    #[error("device {path} has {device_bytes} bytes, but needs at least {required_bytes}")]
+    DeviceTooSmall { path: PathBuf, device_bytes: u64, required_bytes: u64 },
+    #[error(
+        "device {path} has superblock version {device_version} and format version \
+         {format_version}, which this qvol cannot read; run the qvol version that wrote it"
+    )]
+    UnsupportedDevice { path: PathBuf, device_version: u32, format_version: u32 },
     #[error("the WAL size is {0} bytes; it must be at least {MIN_WAL_BYTES}")]
     WalTooSmall(u64),
     #[error(

@@ -113,7 +113,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Init(arguments) => arguments.run(config_path),
         Command::Invite(arguments) => arguments.run(&load_config()?),
         Command::Join(arguments) => arguments.run(config_path),
-        Command::Format(arguments) => arguments.run(&load_config()?),
+        Command::Format(arguments) => arguments.run(load_config),
         Command::Pin(arguments) => arguments.pin_disks(&load_config()?),
         Command::Unpin(arguments) => arguments.unpin_disks(&load_config()?),
         Command::Cert(command) => command.run(&load_config()?),

@@ -22,6 +22,15 @@ VOLATILE_DISK = {"size": 400 * MIB, "is_volatile": True}
 XFS_DISK = {"size": 400 * MIB, "file_system": "xfs"}
 
 
+def attach_loop_device(image, *options):
+    """The device lasts until this process exits."""
+    device = run_command("losetup", "--find", "--show", *options, image).stdout.strip()
+    # The kernel defers the detachment of an open device until its last close.
+    os.open(device, os.O_RDONLY)
+    run_command("losetup", "--detach", device)
+    return device
+
+
 class LoopDisk:
     """The device is backed by a sparse file or, if it `is_volatile`, by volatile_disk.c."""
 
@@ -60,12 +69,10 @@ class LoopDisk:
         else:
             image.touch()
             os.truncate(image, size)
-        self.device = run_command("losetup", "--find", "--show", image).stdout.strip()
-        # The kernel defers the detachment of an open device until its last close.
-        os.open(self.device, os.O_RDONLY)
-        run_command("losetup", "--detach", self.device)
-        run_command(*MKFS_COMMANDS[file_system].split(), self.device)
-        run_command("mount", self.device, self.mount_point)
+        self.device = attach_loop_device(image)
+        if file_system:
+            run_command(*MKFS_COMMANDS[file_system].split(), self.device)
+            run_command("mount", self.device, self.mount_point)
 
     def unmount(self):
         """The kernel closes an exited node's files with a delay."""

@@ -34,7 +34,8 @@ const FORMAT_FILE: &str = "format";
 const FORMAT_PREFIX: &str = "qvol data directory, format version ";
 const PROBE_FILE: &str = "probe";
 /// The kernel keeps a killed node's lock until its last I/O has finished.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+pub const LOCK_RETRY_DELAY: Duration = Duration::from_millis(5);
 
 pub struct Directory {
     pub path: PathBuf,
@@ -51,6 +52,14 @@ impl Drop for Directory {
     }
 }
 
+pub fn is_write_through_device(device: u64) -> io::Result<bool> {
+    let path = format!("/sys/dev/block/{}:{}", major(device), minor(device));
+    // A partition uses its parent's queue.
+    let mode = fs::read_to_string(format!("{path}/queue/write_cache"))
+        .or_else(|_| fs::read_to_string(format!("{path}/../queue/write_cache")))?;
+    Ok(mode.trim() == "write through")
+}
+
 fn read_format(directory: &File) -> Option<u32> {
     let file = open_entry(directory, FORMAT_FILE, OFlags::RDONLY).ok()?;
     let text = io::read_to_string(file).ok()?;
@@ -59,6 +68,9 @@ fn read_format(directory: &File) -> Option<u32> {
 
 /// Fails if a later release has written the data directory `path`, which another process may hold.
 pub fn check_format_version(path: &Path) -> Result<(), OpenError> {
+    if super::is_block_device(path) {
+        return super::device::check_device_version(path);
+    }
     let handle = open_trusted_path(path).and_then(|it| open_directory(it, "."));
     match handle.ok().as_ref().and_then(read_format).filter(|it| *it > DIRECTORY_VERSION) {
         Some(version) => Err(OpenError::UnsupportedFormat { path: path.into(), version }),
@@ -103,12 +115,7 @@ impl Directory {
         if fstatfs(&self.handle)?.f_type == libc::TMPFS_MAGIC {
             return Ok(true);
         }
-        let device = fstat(&self.handle)?.st_dev;
-        let path = format!("/sys/dev/block/{}:{}", major(device), minor(device));
-        // A partition uses its parent's queue.
-        let mode = fs::read_to_string(format!("{path}/queue/write_cache"))
-            .or_else(|_| fs::read_to_string(format!("{path}/../queue/write_cache")))?;
-        Ok(mode.trim() == "write through")
+        is_write_through_device(fstat(&self.handle)?.st_dev)
     }
 
     fn is_in_subdirectory(&self, file: FileId) -> bool {
@@ -201,7 +208,7 @@ impl Directory {
                 Err(TryLockError::WouldBlock) if Instant::now() >= deadline => {
                     return Err(OpenError::Locked(self.path.clone()));
                 }
-                Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(5)),
+                Err(TryLockError::WouldBlock) => thread::sleep(LOCK_RETRY_DELAY),
             }
         }
     }

@@ -46,6 +46,8 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 pub struct OpenFile {
     pub handle: File,
+    /// Where the file begins in `handle`. It is zero except on a device.
+    pub start_offset: u64,
     length: AtomicU64,
     growth_lock: Mutex<()>,
     /// The value of [`Files::use_count`] at its last use.
@@ -54,6 +56,16 @@ pub struct OpenFile {
 }
 
 impl OpenFile {
+    /// Returns the file that is `length` bytes of a device, from `start_offset` on.
+    pub fn for_range(handle: File, start_offset: u64, length: u64) -> Self {
+        let (growth_lock, last_use, inode) = Default::default();
+        Self { handle, start_offset, length: length.into(), growth_lock, last_use, inode }
+    }
+
+    pub fn record_length(&self, length: u64) {
+        self.length.store(length, Ordering::Release);
+    }
+
     pub fn get_length(&self) -> u64 {
         self.length.load(Ordering::Acquire)
     }
@@ -85,7 +97,8 @@ impl OpenFile {
         Ok(())
     }
 
-    fn read(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+    pub fn read(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        offset += self.start_offset;
         while !buffer.is_empty() {
             let length = retry_on_intr(|| pread(&self.handle, &mut *buffer, offset))?;
             buffer = &mut buffer[length..];
@@ -97,7 +110,8 @@ impl OpenFile {
         Ok(())
     }
 
-    fn write(&self, mut offset: u64, buffers: &[Bytes], is_durable: bool) -> io::Result<()> {
+    pub fn write(&self, mut offset: u64, buffers: &[Bytes], is_durable: bool) -> io::Result<()> {
+        offset += self.start_offset;
         let flags = if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() };
         let mut slices: Vec<_> = buffers.iter().map(|buffer| IoSlice::new(buffer)).collect();
         let mut remainder = &mut slices[..];
@@ -299,7 +313,8 @@ impl Files {
         }
         let (length, inode) = (metadata.len().into(), metadata.ino());
         let (growth_lock, last_use) = Default::default();
-        let new_file = Arc::new(OpenFile { handle, length, growth_lock, last_use, inode });
+        let new_file =
+            Arc::new(OpenFile { handle, start_offset: 0, length, growth_lock, last_use, inode });
         let open_file =
             lock(&self.open_files).entry(file).or_insert_with(|| new_file.clone()).clone();
         self.record_use(&open_file);
@@ -384,7 +399,7 @@ mod tests {
         // A read-only descriptor fails the step.
         let (handle, (length, growth_lock, last_use, inode)) =
             (File::open(&path).unwrap(), Default::default());
-        let open_file = OpenFile { handle, length, growth_lock, last_use, inode };
+        let open_file = OpenFile { handle, start_offset: 0, length, growth_lock, last_use, inode };
         lock(&files.open_files).insert(file, Arc::new(open_file));
         let step = || files.execute(Request::RemoveStep { file, offset: 0, length: 1 << 20 });
         let error = step().unwrap_err();

@@ -17,7 +17,8 @@ use slab::Slab;
 
 use super::{
     convert_error, convert_sync_error,
-    files::{Files, MAX_IOVEC_COUNT, OpenFile},
+    files::{MAX_IOVEC_COUNT, OpenFile},
+    medium::Medium,
     workers::Workers,
 };
 use crate::{DiskResult, FileId, Request, Response};
@@ -45,11 +46,11 @@ pub struct Ring {
     /// Those that were used. They stay open, so a request for one needs no lock.
     mapped_files: Vec<(FileId, Arc<OpenFile>)>,
     /// Keeps the directory locked while an operation may run.
-    files: Arc<Files>,
+    files: Arc<Medium>,
 }
 
 impl Ring {
-    pub fn new(event_fd: &OwnedFd, files: Arc<Files>) -> io::Result<Self> {
+    pub fn new(event_fd: &OwnedFd, files: Arc<Medium>) -> io::Result<Self> {
         let mut builder = IoUring::builder();
         builder.setup_cqsize(COMPLETION_QUEUE_LENGTH).setup_coop_taskrun().setup_taskrun_flag();
         // With deferred task work (Linux 6.1), a completion wakes the thread only through `event_fd`.
@@ -59,7 +60,7 @@ impl Ring {
         ring.submitter().register_eventfd(event_fd.as_raw_fd())?;
         // A ring outlives a killed process until its writes finish. Holding the lock that long
         // keeps those writes from landing after the next process has read the files.
-        ring.submitter().register_files(&[files.directory.handle.as_raw_fd()])?;
+        ring.submitter().register_files(&[files.get_lock_handle().as_raw_fd()])?;
         Ok(Self { ring, operations: Slab::new(), mapped_files: Vec::new(), files })
     }
 
@@ -216,8 +217,14 @@ impl Operation {
         match &mut self.request {
             Request::Read { offset, buffer, .. } => {
                 self.expected_length = buffer.len();
-                let length = u32::try_from(buffer.len()).ok()?;
-                Some(opcode::Read::new(fd, buffer.as_mut_ptr(), length).offset(*offset).build())
+                // On a device, the next file follows this one's end.
+                let is_inside = *offset + buffer.len() as u64 <= file.get_length();
+                let length = u32::try_from(buffer.len()).ok().filter(|_| is_inside)?;
+                Some(
+                    opcode::Read::new(fd, buffer.as_mut_ptr(), length)
+                        .offset(file.start_offset + *offset)
+                        .build(),
+                )
             }
             Request::Write { offset, buffers, is_durable, .. } => {
                 self.expected_length = buffers.iter().map(Bytes::len).sum();
@@ -225,13 +232,14 @@ impl Operation {
                 let flags = if *is_durable { ReadWriteFlags::DSYNC.bits() } else { 0 };
                 if let [bytes] = &buffers[..] {
                     let length = u32::try_from(bytes.len()).ok().filter(|_| is_inside)?;
-                    let write = opcode::Write::new(fd, bytes.as_ptr(), length).offset(*offset);
+                    let write = opcode::Write::new(fd, bytes.as_ptr(), length)
+                        .offset(file.start_offset + *offset);
                     return Some(write.rw_flags(flags.cast_signed()).build());
                 }
                 self.iovecs = build_iovecs(buffers);
                 (is_inside && self.iovecs.len() <= MAX_IOVEC_COUNT).then(|| {
                     opcode::Writev::new(fd, self.iovecs.as_ptr(), self.iovecs.len() as u32)
-                        .offset(*offset)
+                        .offset(file.start_offset + *offset)
                         .rw_flags(flags.cast_signed())
                         .build()
                 })

@@ -24,7 +24,7 @@ pub struct DiskArgs {
 enum DiskCommand {
     /// List the disks of all hosts
     List,
-    /// Format an empty directory of a running host, and keep replicas there
+    /// Keep replicas in an empty directory, or on a formatted device, of a running host
     Add {
         host: String,
         /// An absolute path on that host

@@ -23,12 +23,21 @@ pub struct FormatCommand {
     /// Only this data directory, so that the node can keep serving the others
     #[arg(value_name = "DIR")]
     directory: Option<PathBuf>,
+    /// Format this unused block device instead, for `data_directories` or `qvol disk add`
+    #[arg(long, value_name = "DEVICE", conflicts_with_all = ["directory", "plain_directory"])]
+    device: Option<PathBuf>,
     #[command(flatten)]
     options: FormatArgs,
 }
 
 impl FormatCommand {
-    pub fn run(self, config: &Config) -> anyhow::Result<()> {
+    /// A device is formatted before the host joins, and so without a config.
+    pub fn run(self, load_config: impl FnOnce() -> anyhow::Result<Config>) -> anyhow::Result<()> {
+        if let Some(device) = self.device {
+            qvol_storage::format_device(&std::path::absolute(&device)?)?;
+            return print_text(format!("{} is an empty qvol disk.", device.display()));
+        }
+        let config = load_config()?;
         let identity = config.load_credentials(Role::Host)?.get_identity();
         let host = config.get_node(&identity.name);
         let all_paths = host.list_data_directories();
@@ -58,7 +67,8 @@ impl FormatArgs {
     fn check_mount(&self, directory: &Path) -> anyhow::Result<()> {
         ensure!(
             self.plain_directory
-                || directory.join(disk::CLUSTER_FILE).exists()
+                || qvol_storage::is_block_device(directory)
+                || disk::CLUSTER_FILE.exists(directory)
                 || mounts::is_mount_point(directory)?,
             "no disk is mounted at the data directory {}; mount it, or pass --plain-directory to \
              keep the replicas on the file system that contains that directory",

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use qvol_storage::{MAPPED_DIRECTORY, pin_files, unpin_files};
+use qvol_storage::{MAPPED_DIRECTORY, is_block_device, pin_files, unpin_files};
 use qvol_transport::credentials::{Credentials, Identity, Role};
 
 use super::print_text;
@@ -85,6 +85,9 @@ fn list_data_directories(config: &Config, identity: &Identity) -> Vec<PathBuf> {
 
 fn pin_disk(directory: &Path) -> anyhow::Result<()> {
     let path = directory.display();
+    if is_block_device(directory) {
+        return print_text(format!("{path} is a device, which needs no pinning."));
+    }
     let is_pinned = pin_files(directory).with_context(|| {
         format!("cannot pin {path}, which takes root, and a file system such as XFS or ext4")
     })?;
@@ -122,6 +125,12 @@ impl UnpinArgs {
             None => list_data_directories(config, &self.host.load_identity(config)?),
         };
         run_on_each(&directories, |directory| {
+            if is_block_device(directory) {
+                return print_text(format!(
+                    "{} is a device, and is not pinned.",
+                    directory.display()
+                ));
+            }
             unpin_files(directory)?;
             print_text(format!(
                 "{} can be moved or deleted until its node starts.",

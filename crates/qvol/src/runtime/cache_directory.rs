@@ -43,7 +43,8 @@ pub fn prepare_cache_directory(config: &NodeConfig, identity: &Identity) -> Opti
             "keeping the catalog in the data directory, so a start waits for that disk; check \
              `state_directory`"
         );
-        let is_own = is_in_cluster(&config.data_directory, identity.cluster);
+        let is_own = config.data_directory.is_dir()
+            && is_in_cluster(&config.data_directory, identity.cluster);
         return is_own.then(|| config.data_directory.clone());
     }
     if !directory.join(CATALOG_FILE).exists() {

@@ -12,19 +12,21 @@ use anyhow::{Context, bail, ensure};
 use qvol_core::{ClusterId, Slot};
 use qvol_node::{DiskOpenError, DiskOpener, FileCheck, FileState};
 use qvol_storage::{
-    DiskError, FileDisk, MAPPED_DIRECTORY, MappedEngine, OpenError, pin_files, unpin_files,
+    DeviceRecord, DiskError, FileDisk, MAPPED_DIRECTORY, MappedEngine, OpenError, is_block_device,
+    pin_files, unpin_files,
 };
 use qvol_transport::{credentials::Identity, durable_files};
 use rustix::io::Errno;
 
 use super::{
+    disk_files::DiskFile,
     disks::label::{DirectoryContent, Label},
     mounts,
 };
 use crate::{config::NodeConfig, files};
 
 /// Names the cluster whose replicas the directory holds.
-pub const CLUSTER_FILE: &str = "cluster-id";
+pub const CLUSTER_FILE: DiskFile = DiskFile { name: "cluster-id", record: DeviceRecord::ClusterId };
 /// `qvol pin --watch` normally takes under a second. After this time the disk is opened again.
 const PIN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -53,16 +55,28 @@ pub struct DataDirectory {
 /// Asks for the mounts of pid 1, since a new mount may not reach the service's namespace. The node
 /// then refuses the empty directory, and its restart finds the disk.
 pub fn lacks_mount(directory: &Path) -> bool {
-    !directory.join(CLUSTER_FILE).exists()
+    !CLUSTER_FILE.exists(directory)
         && mounts::lacks_disk(directory, "/proc/1/mounts").unwrap_or(false)
 }
 
 pub fn describe_unformatted(directory: &Path) -> String {
+    if is_device_path(directory) {
+        return format!(
+            "the device {} is missing, has no valid superblock, or is not accessible to the node's \
+             user; if it is new, run `qvol format --device`",
+            directory.display()
+        );
+    }
     format!(
         "the data directory {} is missing or not formatted; check that its disk is mounted, or, if \
          the disk is new or was wiped, run `qvol format`",
         directory.display()
     )
+}
+
+/// Whether `path` is in the device tree, where a directory would be in memory. It takes no I/O.
+fn is_device_path(path: &Path) -> bool {
+    path.starts_with("/dev") && !path.starts_with("/dev/shm")
 }
 
 impl DiskOpener for DataDirectory {
@@ -125,9 +139,9 @@ fn is_device_failure(error: &OpenError) -> bool {
             true
         }
         // A running node would hold the peer port too, so this is a predecessor whose I/O hangs.
-        OpenError::Locked(_) => true,
+        OpenError::Locked(_) | OpenError::DeviceBusy(_) => true,
         // A file system remounts itself read-only after an error.
-        OpenError::Directory { cause, .. } => matches!(
+        OpenError::Directory { cause, .. } | OpenError::Device { cause, .. } => matches!(
             Errno::from_io_error(cause),
             Some(Errno::IO | Errno::NXIO | Errno::NODEV | Errno::ROFS | Errno::UCLEAN)
         ),
@@ -138,16 +152,22 @@ fn is_device_failure(error: &OpenError) -> bool {
 /// Waits briefly for an exiting node to release the data directory, and fails if one still holds it.
 pub fn wait_until_unlocked(config: &NodeConfig) -> Result<(), OpenError> {
     match FileDisk::open(&config.data_directory, config.get_disk_options(false)) {
-        Err(error @ OpenError::Locked(_)) => Err(error),
+        Err(error @ (OpenError::Locked(_) | OpenError::DeviceBusy(_))) => Err(error),
         _ => Ok(()),
     }
 }
 
 /// A file that does not parse is damaged, which is no reason to keep the replicas from serving.
 pub fn read_cluster_id(data_directory: &Path) -> Result<Option<ClusterId>, OpenError> {
-    files::read_optional_value(&data_directory.join(CLUSTER_FILE)).map_err(|cause| {
-        OpenError::Directory { path: data_directory.into(), action: "reading cluster-id", cause }
-    })
+    match CLUSTER_FILE.read(data_directory) {
+        Ok(bytes) => Ok(String::from_utf8_lossy(&bytes).trim().parse().ok()),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        Err(cause) => Err(OpenError::Directory {
+            path: data_directory.into(),
+            action: "reading cluster-id",
+            cause,
+        }),
+    }
 }
 
 fn check_cluster_id(
@@ -161,7 +181,7 @@ fn check_cluster_id(
     bail!(
         "{} names the cluster {recorded_cluster}, but the certificate is for {cluster}; check \
          `data_directory` and the credentials",
-        directory.join(CLUSTER_FILE).display()
+        directory.join(CLUSTER_FILE.name).display()
     )
 }
 
@@ -191,12 +211,11 @@ fn open_storage(
     may_format: bool,
 ) -> anyhow::Result<MappedEngine<FileDisk>> {
     let (directory, cluster) = (&config.data_directory, identity.cluster);
-    let cluster_path = directory.join(CLUSTER_FILE);
     let recorded_cluster = read_cluster_id(directory)?;
     check_cluster_id(directory, recorded_cluster, cluster)?;
     // A failed disk answers neither way.
     let is_missing = || directory.try_exists().is_ok_and(|is_present| !is_present);
-    if may_format && is_missing() {
+    if may_format && is_missing() && !is_device_path(directory) {
         durable_files::create_directory(directory, 0o700)
             .with_context(|| format!("cannot create the data directory {}", directory.display()))?;
     }
@@ -221,9 +240,12 @@ fn open_storage(
             directory.display()
         );
     }
-    let engine = MappedEngine::open(disk, config.get_engine_options())?;
+    let mut options = config.get_engine_options();
+    options.wal_bytes = options.wal_bytes.min(disk.get_max_wal_bytes());
+    let engine = MappedEngine::open(disk, options)?;
     // Before the cluster's id, with which a directory that has no label counts as the first disk.
-    if content.get_slot().is_none() && (slot.is_some() || content == DirectoryContent::Unused) {
+    let is_new = matches!(content, DirectoryContent::Unused | DirectoryContent::NewDevice);
+    if content.get_slot().is_none() && (slot.is_some() || is_new) {
         match (Label { host: identity.name.clone(), slot, generation: identity.generation })
             .write(directory)
         {
@@ -233,8 +255,7 @@ fn open_storage(
         }
     }
     if recorded_cluster.is_none()
-        && let Err(error) =
-            files::write_atomically(&cluster_path, &format!("{cluster}\n"), files::PUBLIC_MODE)
+        && let Err(error) = CLUSTER_FILE.write(directory, &format!("{cluster}\n"))
     {
         tracing::warn!("{error:#}");
     }
@@ -262,7 +283,10 @@ pub fn format_if_empty(config: &NodeConfig, identity: &Identity) -> anyhow::Resu
     }
     // Its lock keeps a restarting service out until the files are the service's.
     let _engine = open_storage(config, identity, None, true)?;
-    files::chown_to_service_user(&config.data_directory)?;
+    // udev sets the owner of a device.
+    if !is_block_device(&config.data_directory) {
+        files::chown_to_service_user(&config.data_directory)?;
+    }
     let marker_directory = config.state_directory.join(&identity.name);
     durable_files::create_directory(&marker_directory, 0o755).with_context(|| {
         format!("cannot create {}; check `state_directory`", marker_directory.display())

@@ -2,6 +2,7 @@
 
 pub mod cache_directory;
 pub mod disk;
+mod disk_files;
 pub mod disks;
 mod heap;
 pub mod listeners;

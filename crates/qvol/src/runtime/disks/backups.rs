@@ -2,12 +2,12 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
     path::{Path, PathBuf},
 };
 
 use anyhow::ensure;
 use qvol_core::Slot;
+use qvol_storage::DeviceRecord;
 use qvol_transport::credentials::Identity;
 
 use super::{
@@ -15,7 +15,9 @@ use super::{
     label::DirectoryContent,
     table::{DirectoryState, DiskTable},
 };
-use crate::runtime::disk::read_cluster_id;
+use crate::runtime::{disk::read_cluster_id, disk_files::DiskFile};
+
+const BACKUP_FILE: DiskFile = DiskFile { name: TABLE_FILE, record: DeviceRecord::DiskTable };
 
 /// The backup on a disk that has opened.
 #[derive(Default, PartialEq)]
@@ -37,14 +39,14 @@ pub(super) fn read_backup(
     let DirectoryContent::Labeled(label) = content else { return None };
     let is_own = (&label.host, label.generation) == (&identity.name, identity.generation)
         && read_cluster_id(directory).ok()? == Some(identity.cluster);
-    let bytes = fs::read(directory.join(TABLE_FILE)).ok().filter(|_| is_own)?;
+    let bytes = BACKUP_FILE.read(directory).ok().filter(|_| is_own)?;
     serde_json::from_slice(&bytes).ok()
 }
 
 fn write_backup(directory: &Path, slot: Slot, table: &DiskTable) -> anyhow::Result<()> {
     let found_slot = DirectoryContent::read(directory)?.get_slot();
     ensure!(found_slot == Some(slot), "{} lacks the label of disk {slot}", directory.display());
-    table.write(&directory.join(TABLE_FILE))
+    BACKUP_FILE.write(directory, &serde_json::to_string_pretty(table)?)
 }
 
 impl DiskManager {

@@ -171,18 +171,16 @@ fn prepare_directory(
     let (directory, name) = (&config.data_directory, config.data_directory.display());
     config.check_data_directory(directory)?;
     ensure!(
-        may_create || directory.is_dir(),
-        "{name} is no directory that the node can see; mount the disk outside /home and /tmp, and give \
+        may_create || directory.is_dir() || qvol_storage::is_block_device(directory),
+        "{name} is no directory or device that the node can see; mount the disk outside /home and /tmp, and give \
          it to the node's user"
     );
     let resolved = mounts::resolve_path(directory);
-    if let Some(outer) =
-        resolved.ancestors().skip(1).find(|it| it.join(disk::CLUSTER_FILE).exists())
-    {
+    if let Some(outer) = resolved.ancestors().skip(1).find(|it| disk::CLUSTER_FILE.exists(it)) {
         bail!("{name} is inside the data directory {}", outer.display());
     }
     match DirectoryContent::read(directory).with_context(|| format!("cannot read {name}"))? {
-        DirectoryContent::Unused => {
+        DirectoryContent::Unused | DirectoryContent::NewDevice => {
             ensure!(
                 !disk::lacks_mount(directory),
                 "/etc/fstab has a disk for {name}; mount it first"

@@ -1,14 +1,18 @@
 //! The file that says which disk a data directory is, wherever it is mounted.
 
-use std::{fs, io, path::Path};
+use std::{io, path::Path};
 
 use qvol_core::Slot;
+use qvol_storage::DeviceRecord;
 use qvol_transport::credentials::Identity;
 use serde::{Deserialize, Serialize};
 
-use crate::{files, runtime::disk::CLUSTER_FILE};
+use crate::runtime::{
+    disk::CLUSTER_FILE,
+    disk_files::{DiskFile, is_formatted_device},
+};
 
-const LABEL_FILE: &str = "disk-label";
+const LABEL_FILE: DiskFile = DiskFile { name: "disk-label", record: DeviceRecord::Label };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Label {
@@ -24,6 +28,8 @@ pub struct Label {
 pub enum DirectoryContent {
     /// No node has used the directory, or its disk is not mounted.
     Unused,
+    /// `qvol format --device` has formatted it, and no node has used it.
+    NewDevice,
     /// It is from a release that had one disk, or its label is damaged.
     Unlabeled,
     Labeled(Label),
@@ -31,7 +37,7 @@ pub enum DirectoryContent {
 
 impl DirectoryContent {
     pub fn read(directory: &Path) -> io::Result<Self> {
-        let bytes = match fs::read(directory.join(LABEL_FILE)) {
+        let bytes = match LABEL_FILE.read(directory) {
             // Opening the disk reports these with the next step.
             Err(error)
                 if matches!(
@@ -44,12 +50,13 @@ impl DirectoryContent {
                 Vec::new()
             }
             // A bad sector in the label must not cost the disk.
-            Err(_) if fs::read(directory.join(CLUSTER_FILE)).is_ok() => Vec::new(),
+            Err(_) if CLUSTER_FILE.read(directory).is_ok() => Vec::new(),
             result => result?,
         };
         Ok(match serde_json::from_slice(&bytes) {
             Ok(label) => Self::Labeled(label),
-            Err(_) if directory.join(CLUSTER_FILE).exists() => Self::Unlabeled,
+            Err(_) if CLUSTER_FILE.exists(directory) => Self::Unlabeled,
+            Err(_) if is_formatted_device(directory) => Self::NewDevice,
             Err(_) => Self::Unused,
         })
     }
@@ -65,7 +72,7 @@ impl DirectoryContent {
         let generation = match self {
             Self::Labeled(label) => label.generation,
             Self::Unlabeled => default,
-            Self::Unused => identity.generation,
+            Self::Unused | Self::NewDevice => identity.generation,
         };
         anyhow::ensure!(
             generation >= identity.generation,
@@ -79,7 +86,7 @@ impl DirectoryContent {
     pub fn get_slot(&self) -> Option<Slot> {
         match self {
             Self::Labeled(label) => label.slot,
-            Self::Unused | Self::Unlabeled => None,
+            Self::Unused | Self::NewDevice | Self::Unlabeled => None,
         }
     }
 }
@@ -87,6 +94,6 @@ impl DirectoryContent {
 impl Label {
     pub fn write(&self, directory: &Path) -> anyhow::Result<()> {
         let text = serde_json::to_string(self)? + "\n";
-        files::write_atomically(&directory.join(LABEL_FILE), &text, files::PUBLIC_MODE)
+        LABEL_FILE.write(directory, &text)
     }
 }

@@ -29,6 +29,7 @@ use self::{
 use super::{
     cache_directory::get_cache_directory,
     disk::{DataDirectory, Pinning},
+    disk_files::{find_wal_path, read_wal_identity},
 };
 use crate::config::NodeConfig;
 
@@ -330,7 +331,9 @@ impl DiskManager {
         };
         let marker = MarkerOptions {
             directory: config.state_directory.join(&identity.name),
-            wal_path: path.join(qvol_storage::MAPPED_DIRECTORY).join("wal"),
+            disk_path: path.into(),
+            find_wal_path,
+            read_wal_identity,
             runtime_directory: config
                 .get_runtime_marker_directory(identity.cluster, &identity.name),
         };

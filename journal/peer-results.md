@@ -54,3 +54,34 @@ The workloads came out up to 25% below those of `60b0112`, so `14ad76f` ran agai
 Most of that is the machine: `6a501ce` was slower too, and the ranges of six `requests` rows overlap. Two rows were lower in every round, and both read:
 unaligned writes by 7% (24.3k against 26.0k), and 70% reads by 5% (96.8k against 102.3k). That was not traced; the read hedge changed
 between the two builds. CPU per write on XFS, 99 µs for `fd59f6e`, was 122 to 155 µs for `6a501ce` and 131 to 141 for `14ad76f`.
+
+## The mapped layout against version 0.2.0's default
+
+These are medians and ranges of three alternating runs of `qvol bench` for 4 s, each verified, on the three nodes of `qvol dev up` with 8 prefilled volumes
+of 384 MiB. Version 0.2.0 used its default, the sparse layout, and "now" is commit 2ade690. The machine is a 32-core EPYC VM with one disk, whose host was busy during the third
+round, so the ranges are wide. Small writes on tmpfs were slower in every round.
+
+| Load | On | 0.2.0 (1/s) | Now (1/s) |
+|---|---|---|---|
+| 1 MiB sequential writes, depth 8 | Disk | 152 (139 to 165) | 313 (107 to 369) |
+| | tmpfs | 1,255 (715 to 1,321) | 1,357 (1,009 to 1,363) |
+| 4 KiB uniform writes, depth 32 | Disk | 10.7k (7.8k to 14.2k) | 15.7k (14.4k to 31.7k) |
+| | tmpfs | 88k (71k to 92k) | 79k (51k to 82k) |
+| 4 KiB writes, zipf 1.1, depth 32 | Disk | 8.6k (7.4k to 29.6k) | 23.2k (22.6k to 49.2k) |
+| | tmpfs | 140k (75k to 145k) | 103k (59k to 107k) |
+| 4 KiB reads, zipf 1.1, depth 32 | Disk | 192k (179k to 222k) | 226k (100k to 228k) |
+| | tmpfs | 213k (136k to 234k) | 225k (112k to 230k) |
+| 4 KiB writes, depth 1, one volume | Disk | 2,130 (2,036 to 2,311) | 2,067 (1,308 to 2,381) |
+| | tmpfs | 4,092 (2,437 to 4,364) | 4,817 (2,279 to 5,399) |
+
+## Version 0.2.0 against 63c5d30
+
+These are medians and ranges of five alternating runs of `qvol bench` for 2 s, on the three nodes of `qvol dev up` with 8 prefilled volumes of 64 MiB,
+on an idle 32-core machine.
+
+| Load | 63c5d30 (1/s) | 0.2.0 (1/s) |
+|---|---|---|
+| 1 MiB sequential writes, depth 8 | 615 (577 to 643) | 622 (597 to 668) |
+| 4 KiB uniform writes, depth 32 | 42.0k (39.3k to 46.1k) | 44.3k (38.7k to 46.5k) |
+| 4 KiB reads, zipf 1.1, depth 32 | 141k (121k to 172k) | 115k (113k to 144k) |
+| 4 KiB writes, depth 1, one volume | 2,295 (2,071 to 2,393) | 2,041 (1,786 to 2,402) |

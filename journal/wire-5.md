@@ -55,7 +55,8 @@ connection at each survey. A page now also ends at 8,192 records in a list. The 
 The review before the freeze found three defects. An unknown variant in a compact frame, such as a new error code, closed the connection, and is now skipped.
 And a node below a config's feature level passed that config on in `Location` and in a relayed session status, with its version and level but without the unknown fields.
 A newer node could activate a pending replica with that copy. Dropping such messages on receipt would have stalled the guests of an old `qvol attach`, so the sender drops them.
-Last, the cluster's version was checked only at the start, against the cache. An old host that joined later kept running, and could rewrite the store's records. It now stops.
+Last, the cluster's version was checked only at the start, against the cache. An old host that joined later kept running, and could rewrite the store's records. Commit 0c199d3e stopped such a node, and is reverted:
+one wrong value in the store then stopped every running node, which `retirement.binary_below_the_cluster_version_neither_starts_nor_replaces_a_node` showed. The node should only stop writing to the store.
 
 Running the runbook's loop found two more. A host without a rack made it wait for ever, because its rack is the empty string. And one of 36 reloads was refused just after
 its rack's `ok-to-stop` had passed, which ended the loop. It now repeats the rack.

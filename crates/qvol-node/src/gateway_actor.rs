@@ -216,13 +216,6 @@ impl GatewayActor {
         if !Arc::ptr_eq(policy, &self.linked_catalog.policy) {
             links.set_policy(policy.clone());
             self.linked_catalog.policy = policy.clone();
-            // A host that started without the cached policy would rewrite records without their later fields.
-            if !self.gateway.get_id().is_frontend()
-                && let Err(reason) = policy.check_feature_level(qvol_core::MAX_FEATURE_LEVEL)
-            {
-                tracing::error!("stopping: {reason}");
-                self.handle.0.request_shutdown();
-            }
         }
         if !Arc::ptr_eq(hosts, &self.linked_catalog.hosts) {
             links.set_addresses(hosts.iter().map(|(id, host)| (*id, &host.peer_address[..])));

@@ -108,25 +108,3 @@ fn shards_open_fail_and_stop_independently() {
     gateway.join().unwrap();
     assert_eq!(shards.list_slots(), []);
 }
-
-#[test]
-fn a_host_stops_once_it_learns_of_a_finalized_level_above_its_own() {
-    let (handle_sender, handles) = mpsc::channel();
-    let (exit_sender, exits) = mpsc::channel();
-    thread::spawn(move || {
-        let host = build_host();
-        handle_sender.send(host.get_handle()).unwrap();
-        exit_sender.send(host.run().is_ok()).unwrap();
-    });
-    let handle = handles.recv().unwrap();
-    let merge_version = |cluster_version| {
-        let policy = ClusterPolicy { cluster_version, ..ClusterPolicy::default() };
-        let call = Call::Host(handle.get_node_id(), HostCall::MergePolicy(policy.into()));
-        handle.start_call(call, TIMEOUT, Box::new(drop));
-    };
-    merge_version(MAX_FEATURE_LEVEL);
-    (0..2).for_each(|_| wait_for_states(&handle, &[]));
-    assert!(!handle.is_shutdown_requested());
-    merge_version(MAX_FEATURE_LEVEL + 1);
-    assert_eq!(exits.recv_timeout(TIMEOUT), Ok(true));
-}

@@ -138,9 +138,16 @@ def reconnect_throttled_client(
     recorder.read_volumes([client])
     # The client may have reconnected since its last write, and only a connection that has written
     # releases the role. This follows the read, so it hides no late write.
-    with recorder.lock:
-        client.queued.append(("write", sectors[:SECTORS_PER_BLOCK], False))
-    recorder.stop_requests(client)
+    # After a takeover or a write of the backlog, a connection's first write closes it instead.
+    start_time = time.monotonic()
+
+    def try_write() -> bool:
+        with recorder.lock:
+            client.queued.append(("write", sectors[:SECTORS_PER_BLOCK], False))
+        recorder.stop_requests(client)
+        return nemesis.has_progressed(client, start_time)
+
+    nemesis.wait_until(try_write, f"a write of {export} to succeed")
     client.is_generating = True
 
 

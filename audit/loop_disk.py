@@ -1,4 +1,4 @@
-"""A file system on a loop device, whose image is on another. Freezing that one hangs the device."""
+"""Loop devices: raw ones, and a file system that can hang."""
 
 import os
 import shutil
@@ -16,7 +16,30 @@ def can_mount_loop_disk() -> bool:
     return has_mkfs and Path("/dev/loop-control").exists()
 
 
+def run_losetup(*arguments: str | Path) -> str:
+    command = ["losetup", *arguments]
+    return subprocess.check_output(command, env=ENVIRONMENT, text=True).strip()
+
+
+@contextmanager
+def attach_loop_device(image: Path, size_bytes: int) -> Iterator[Path]:
+    """Creates `image`. The kernel detaches the device at its last close, even if the audit is killed."""
+    image.touch()
+    os.truncate(image, size_bytes)
+    device = Path(run_losetup("--find", "--show", image))
+    with device.open("rb"):
+        run_losetup("--detach", device)
+        yield device
+
+
+def resize_loop_device(device: Path) -> None:
+    """Gives `device` the size of its image."""
+    run_losetup("--set-capacity", device)
+
+
 class LoopDisk:
+    """Its image is on another loop device. Freezing that one's file system hangs this device."""
+
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.mount_point = directory / "inner"

@@ -136,7 +136,7 @@ def list_scenarios(arguments: argparse.Namespace) -> list[Scenario]:
         if arguments.in_namespace and can_mount_loop_disk():
             scenarios += LOOP_DISK_SCENARIOS
         else:
-            report_omission(arguments, "hung disk", "root and loop devices")
+            report_omission(arguments, "device fault", "root and loop devices")
     scenarios = [s for s in scenarios if arguments.scenario in (None, s.__name__)]
     if not scenarios:
         sys.exit(f"scenario {arguments.scenario} does not exist or cannot run here")

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+import added_disk_scenarios
 import clone_scenarios
 import command_scenarios
 import connection_scenarios
@@ -69,8 +70,12 @@ OPERATOR_SCENARIOS: list[Scenario] = [
     recovery_scenarios.recover_volume,
     disk_scenarios.move_directories,
     disk_scenarios.declare_copies_exact,
+    added_disk_scenarios.lose_added_directory,
     writer_scenarios.duplicate_node,
     load_scenarios.fail_beside_heavy_neighbours,
 ]
 # These also need loop devices.
-LOOP_DISK_SCENARIOS: list[Scenario] = [disk_scenarios.hang_guest_disk]
+LOOP_DISK_SCENARIOS: list[Scenario] = [
+    disk_scenarios.hang_guest_disk,
+    added_disk_scenarios.fail_raw_devices,
+]

@@ -2,10 +2,13 @@
 
 import json
 import random
+import subprocess
+import tempfile
 import threading
 import time
 from dataclasses import dataclass
 from functools import partial
+from pathlib import Path
 
 import nbd
 from nemesis import Nemesis, split_selector
@@ -92,6 +95,20 @@ def check_changes(nemesis: Nemesis, volume: str, contents: dict[str, bytes]) -> 
         nemesis.report_violation(f"the diff of {volume} from {old} to {new} is wrong")
 
 
+def check_backups(nemesis: Nemesis, volume: str, contents: dict[str, bytes]) -> None:
+    """`qemu-img` must read the newest snapshot from a full export of the oldest and an incremental one."""
+    old, *_, new = contents
+    socket = nemesis.cluster.get_socket(nemesis.choose_frontend(*nemesis.faults))
+    with tempfile.TemporaryDirectory(dir=nemesis.cluster.directory) as directory:
+        for name, options in ((old, []), (new, ["--from", old])):
+            backup, raw = Path(directory, f"{name}.qcow2"), Path(directory, "raw")
+            arguments = [f"{volume}/{name}", str(backup), "--socket", socket, *options]
+            nemesis.run_until_success("snapshot", "export", *arguments)
+            subprocess.run(["qemu-img", "convert", backup, raw], check=True)
+            if raw.read_bytes() != contents[name]:
+                nemesis.report_violation(f"the backup of {volume}/{name} is wrong")
+
+
 def snapshot_through_faults(nemesis: Nemesis, _: str) -> None:
     """Each member misses snapshots, and one a revert. The store is down meanwhile."""
     cluster, generator = nemesis.cluster, nemesis.generator
@@ -123,6 +140,7 @@ def snapshot_through_faults(nemesis: Nemesis, _: str) -> None:
         for name, expected in contents.items():
             check_export(nemesis, f"{volume}/{name}", expected)
         check_changes(nemesis, volume, contents)
+        check_backups(nemesis, volume, contents)
 
     def is_healthy() -> bool:
         arguments = ("volume", "show", *split_selector(volume), "--json")

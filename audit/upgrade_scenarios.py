@@ -5,6 +5,7 @@ import json
 import time
 from pathlib import Path
 
+from clone_scenarios import create_clone, create_snapshot
 from cluster import FRONTENDS, NODES, CommandError
 from nemesis import Nemesis
 from node_scenarios import RESTART_STEPS, kill_at_restart_step
@@ -16,6 +17,7 @@ def roll_upgrade(nemesis: Nemesis, current_binary: Path) -> None:
     if filecmp.cmp(previous_binary, current_binary, shallow=False):
         raise CommandError(f"{previous_binary} equals {current_binary}")
     for binary in (current_binary, previous_binary):
+        add_clone(nemesis)
         cluster.binary = binary
         for name in nemesis.generator.sample(FRONTENDS, len(FRONTENDS)):
             reload_process(nemesis, name)
@@ -36,6 +38,13 @@ def roll_upgrade(nemesis: Nemesis, current_binary: Path) -> None:
     finalize_upgrade(nemesis)
     nemesis.restore_cluster()
     check_binaries(nemesis)
+
+
+def add_clone(nemesis: Nemesis) -> None:
+    """Clones the newest volume, so that each binary must serve the other's snapshot, image and clone."""
+    clone = create_clone(nemesis, create_snapshot(nemesis, list(nemesis.writers)[-1]))
+    nemesis.open_client(clone, nemesis.choose_frontend(), is_writer=True)
+    nemesis.wait_for_health()
 
 
 def reload_process(nemesis: Nemesis, name: str) -> None:

@@ -99,6 +99,7 @@ the [manual](../README.md#documentation) describes the present.
 
 ## CPU and memory
 
+- [What one write costs, beside the least that it can](write-cost.md)
 - [A thread for the gateway and for each shard](threads.md)
 - [One thread for both, under light load](shared-thread.md)
 - [Using more cores for one host's guests](io-threads.md)
@@ -119,6 +120,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Tenants: ids in certificates and frontends, and quotas without the store](tenants.md)
 - [The planned restart](planned-restart.md)
 - [Rebalancing](rebalancing.md)
+- [The cost of `ok-to-stop`](ok-to-stop.md)
 - [The rate of a rebuild](rebuild-rate.md)
 - [The local cluster: addresses, processes and readiness](local-cluster.md)
 
@@ -126,16 +128,19 @@ the [manual](../README.md#documentation) describes the present.
 
 - [The baseline](baseline.md)
 - [Stalls under faults](stalls.md)
+- [Stalls on a loaded fleet](fleet-stalls.md)
 - [The slowest requests](stall-tails.md)
 - [The isolation benchmark, and version 0.1.0 on it](isolation.md)
 - [Rows on thin volumes, and version 0.1.0 on them](real-size-rows.md)
 - [What the fixes of 0.2.0 cost against 63c5d30](cost-of-fixes.md)
 - [The comparison with other systems](peer-comparison.md)
-- [The comparison's first full runs](peer-results.md)
+- [The comparison's full runs](peer-results.md)
+- [Figures of earlier versions](earlier-figures.md)
 - [The fleet simulation, and what it changed](fleet-simulation.md)
 - [The storm and the herd on one machine](one-machine-fleet.md)
 - [Less work in a restart of the whole fleet](restart-storm.md)
 - [The fleet on separate machines](separate-machines.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 
 ## Testing
 

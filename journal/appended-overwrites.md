@@ -13,7 +13,7 @@ All figures are from `engine_bench --volumes 6 --volume-mib 96 --wal-mib 64` wit
 | Sequential reads 3 s after the uniform writes, MiB/s (one run) | 916 | **186** |
 | The same 20 s later, after the rewriting | 912 | 828 |
 
-**Decision.** Neither design always. At a host's usual rate the write-back keeps up, so appending would only age the volumes. It is used above 12,000 blocks a second, twice a host's peak, and only where the changes are dense.
+**Decision.** Neither design always. At a host's usual rate the write-back keeps up, so appending would only age the volumes. It is used above 12,000 blocks a second, twice a host's peak, once [the write-back has fallen behind](engine-at-real-size.md#against-the-sparse-engine), and only where the changes are dense.
 Uniform writes to 200 GB stay in place: each costs a leaf's read anyway, and the rewriting of one block in 64 would cost 64 times the write.
 The gain is 2.0 to 2.9 times, and misses the aim of 3. Each write now puts about 10 KiB on the device, and the three engines use 2.4 of the 3.1 GB/s that large writes reach.
 A burst that goes on stops appending once the files have about 2.4 times the data. No run was that long.

@@ -28,3 +28,16 @@ have hidden a recovery that drops the survivor's tail.
 **A late command goes through the API.** The command line chooses its own node and sends several requests
 inside TLS, so a pause cannot be aimed at the last one. The audit reads the version on a connection, pauses the
 node, and writes the command into its socket. So it does not test the command line's retries.
+
+## Added for 0.3.0
+
+Several disks, raw devices and backups had no recorded scenario, and the rolling upgrade had no snapshot or clone. Each new check was shown to fail by changing its steps.
+
+| Scenario | Change | Violation |
+|---|---|---|
+| `lose_added_directory` | The disk stays in place | 199, led by writes that succeed in the interval without a majority |
+| `fail_raw_devices` | The device's image is not restored | 300, led by the same |
+| Both | No `disk remove` | Each host still lists the disk |
+| `snapshot_through_faults` | The incremental backup loses its backing file | Four wrong backups |
+
+Tenants have no recorded scenario: their checks do not depend on a fault, and the regression cases cover them.

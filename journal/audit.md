@@ -466,3 +466,36 @@ node could not format: "no space is left on the file system", on a disk shared w
 memory was still rising. Finding 7 explains that.
 
 The recorder's run on separate machines, with true power loss, is in [separate-machines.md](separate-machines.md).
+
+## The figures of `3dca56f`
+
+The guarantees gave these until 0.3.0. They are of a release build on VMs of 8 cores. The last row failed, as finding 29.
+
+| Run | Faults | Successful requests | Longest wait |
+|---|---|---|---|
+| Seeds 31 to 34, one with `--background-rate 2000` and one with `--heavy-neighbours` | 180 scenarios | 6.6 million | 6.8 s |
+| One seed with `--iops 500`, and one on the mapped layout | 87 scenarios | 1.5 million | 7.1 s |
+| A soak of 9 min | 99 scenarios | 429,000 | 6.6 s |
+| Four separate hosts, 150 s, store down: the light clients | A partition, moves, 2 power losses of one host and 3 of all, a wipe, and a pause of 15 s beside a disk of 100 operations a second | 540,000 | 8.4 s, on the slow disk |
+| The saturating writers of that run | The same | 524,000 | **15.8 s** for 1 MiB writes at depth 16, on the slow disk; 1.7 s for the others |
+
+## Release 0.3.0
+
+An independent model-run audit added [scenarios](audit-scenarios.md#added-for-030), and read the last changes to raw devices, markers, name checks, images, `ok-to-stop` and read tasks.
+Neither that nor any run found a lost write or a wrong answer. The machine's load average was 70 to 270. [The guarantees](../docs/guarantees.md#results) have the main runs.
+
+| Build | Other runs | Result |
+|---|---|---|
+| `08268136` | fio with verification, in four queues of depth 96 with I/O threads, through 30 reloads of its frontend and kills of members | No error in 251,000 writes and 234,000 reads. The script's own timeout of 170 s ended it before its last pass |
+| | A sparse snapshot of 256 MiB, published to all hosts through kills and pauses; its clones were read without each member in turn | Equal to the model |
+| | `lose_majority` with `--heavy-neighbours` and `capacity=300MiB` | Passed, but a write of 1 MiB waited 9.3 s |
+| | The simulator: 210 fresh seeds with clones | Passed |
+| `eed238f1` | The simulator: 1,200 fresh seeds, 300 with clones, and 300 with snapshots on the engine | Passed |
+| | The model checker: both searches of competing takeovers | Passed. The other searches got no time |
+
+**The soak of 10 minutes failed its limit of 40 MiB on unreferenced disk space.** From the second quarter to the last, node1's rose from 91 to 144 MiB, and node2's from 59 to 132 MiB.
+node1's files grew by about 4 MiB every 10 s until they had 196 MiB, stayed there or below for the last 4 minutes, and shrank once idle. That is the bound of `MAX_SLACK_FACTOR`, which is newer than the last soak.
+The cause is inferred from that curve and the source, and no run with another factor confirmed it. The limit was not changed, and the soak was not repeated.
+
+**The last run has the figures of only two of its four clusters.** A timeout around the command ended it before it had printed the others' output.
+Both had deleted their directories, which a run does only after its record has passed.

@@ -6,7 +6,7 @@ The other column is commit `5d8a90eb5e9ceb56c9d998017658dc7f4565003d`.
 Both are release builds, run alternately, three times each, on an otherwise idle VM: 32 AMD EPYC cores,
 125 GiB of memory, Linux 6.18, ext4 on one virtual disk, which all three nodes share.
 
-The command is `benchmarks/workloads basics`, described in [Workloads](../docs/workloads.md#command). It runs
+The command is `benchmarks/workloads basics`, described in [Workloads](../docs/workloads.md#other-workloads). It runs
 `qvol dev up --nodes 3`, fills 8 volumes of 256 MiB, and runs `qvol bench` for 4 s a row with 4 KiB
 requests. The depth is for each volume. The depth-1 rows use one volume. Every run passed `bench`'s verification.
 

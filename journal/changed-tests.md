@@ -2,6 +2,35 @@
 
 A model-run review, independent of these changes. "Right" and "wrong" judge the old test.
 
+## Changes in 0.3.0 since 5105b39
+
+The review read each diff, and ran only what a row says. It ran no mutants.
+
+| Change | Verdict | Reason, and what holds now |
+|---|---|---|
+| `drains.replaced_host_…` passes, because eight archives are kept | Right | Only the bound was raised. With eight more replacements it fails on real processes, so that variant is an expected failure, and the known issue is back |
+| The known issues of a disk of 300 MiB/s, and of depth 128 on a slow majority, were removed | Right | Both scenarios are still expected failures, so the rows are back |
+| The known issue of 5% loss on all paths of a controller was removed | Right | Only its relay's part was fixed. At 854f5162 the scenario fails under the variants 110 and 199, of 1 to 200, so the row is back |
+| `store_loss_without_witness_of_cancel` accepts the resumed drain, and stops the host cleanly | Wrong, but the replacement was eased | No running node knows of the cancellation. The kill is restored, and passed 6 runs of 6 |
+| `idle_device_fails_only_writes` requires no write probe | Conflicts with availability | The probe aborted ext4's journal. The replacement ran `ok-to-stop` before the write, which hid whether a write alone finds the fault. Each now has a variant |
+| `crash_in_joint_step`, `colliding_write_and_one_lost_host`, the undecided delete and the interrupted create assert a wait | Wrong | Each survivor has the state that it would have if acting lost data. Each now checks that state, all but the create also check its end, and the manual states all four |
+| `migration_without_ballast` and the checkpoint whose tails find no space assert a wait | Wrong | They demanded space that does not exist. They check the data once there is some |
+| A record of over half the WAL is replaced by the largest real record | Wrong | A node's WAL now holds that |
+| Four tests of a refused only disk expect a running node | Wrong | They required the exit. They check the same texts, and that nothing is written |
+| `volume uri`, and a rival from 0.2.0, refuse a shared plain name | Wrong | They accepted a guess |
+| The simulator counts a poll that answers a query as work | Wrong | A trace [showed work](bugs/shard-seemed-to-spin.md). A loop that only answers queries is no longer caught by that check |
+| The scripted hosts of two `ok-to-stop` tests list their retained replica and relayed nodes | As strict | `maintenance.stop_of_only_relay` passes on real processes |
+| `starved_host_delays_a_…`, three times | As strict | It follows the rule. No check is delayed now, and a search still is |
+| `silent_peers`, `storm.py`, `disk_hangs_under_light_load`, `alert_resets`, the quota tests | Stricter | They wait for the right request, require a write of each volume, skip without a shared thread, evaluate the shipped rule, and require the exact sum |
+| The comparison's replica check pauses the nodes. Its report test has the limit 0.6x | As strict | It compares the same files, which an idle node had rewritten meanwhile. The limit is the target's |
+| The read-only listener has one more route, and the restart fixture one field less | As strict | The list is still exact. No release wrote that field |
+| `libvirt.precopy_and_postcopy` switches once the transfer has begun, not after 1 s | Wrong | The timer could fire before libvirt had enabled post-copy. The switch must now succeed, which was not checked |
+| `kill_during_restart`, `bad_messages`, `harness/disks.py`, the status groups, `mapped_overwrite_beside_many_replicas` | As strict | Shared set-up, added tests, and a wait for a precondition |
+| The audit's `reconnect_throttled_client` repeats its last write until it succeeds | Stricter | That write was closed as a late one, so the client kept the role and later scenarios waited. The overwrite before it is still not resent after such a close |
+
+The same review found two bugs, and each has a test that failed first. `ok-to-stop` counted a disk that returned during its recheck, without having made it write.
+The listener without certificates named a tenant's volume in the report of a corrupt image.
+
 ## Changes since 63c5d30
 
 | Change | Verdict | Reason, and what holds now |
@@ -106,3 +135,19 @@ An independent model-run review judged both.
 
 `host_disk::node_serves_while_its_predecessor_waits_for_a_hung_disk` failed once, because its request for `/metrics` was refused. The predecessor held `status_listen`
 at the node's start, and the node retries that every second. The test now waits until status reports no `listener_closed`. Its assertions are unchanged.
+
+## Cases of 0.2.0 that were deleted with their mechanism
+
+An independent model-run review listed the 121 case functions of 6a6d02b whose names no longer exist. It judged each by its name and description, and read the cases that replace them. It ran no mutants.
+
+| Deleted | Their promise | Tested by |
+|---|---|---|
+| `fence_*`, `unrecorded_targets`, `reset_*`, `close_classification`, `late_first_writes`, most of `migration_faults`: the fenced guest's side | A replaced guest and its destinations never write | `zombies.handover_fences_guest`, for 4 steps and 6 faults, also once the role is free; `migration.source_stays_fenced`; `a_revoked_guest_escapes_by_no_migration_whatever_fault_hides_its_destination` |
+| The same files, `consecutive_migrations`, `reconnected_sources`, `migration`: the current guest's side | It migrates without EPERM, and a second start is refused throughout | `migration_faults.guest_survives`, which tries a second start and a tool at each step; `migration_is_retried`; `migration.guest_migrates_twice_without_write`, `postcopy_within_one_host` |
+| Those with packet loss, and `writer_role.second_*`, `two_tcp_guests_*` | Silence and a second start displace no guest | `writer_role.silent_guest_keeps_role`, `second_start_*`; `a_guest_whose_network_is_silent_keeps_the_role`. No real-process case has random loss, which only mattered for the deleted timer |
+| `image_formats`, `missing_fences.kernel_client_is_displaced`, the restarts beside a reader | Reversed on purpose | `image_formats.guest_restarts_beside_unused_destination`, `kernel_client_keeps_role`, `tool_with_options_of_running_guest` |
+| `handover_to_*`, `guest_is_handed_back_*`, `fence_upgrades` | Their options are gone, or the upgrade excludes them | `attach.handover_beside_connected_guest`, `guest_upgrades` |
+| `queued_disconnects`, `shared_read_ahead`, `write_before_disconnect_*`, `read_after_paused_clients_disconnect` | No write before `NBD_CMD_DISC` replaces a newer one | `late_writes`, `pending_disconnects`, `write_before_disconnect_within_tag`, `closing_clients.read_after_paused_client_closes`. The order within one group is no longer promised |
+| `ordinary_clients.delete_after_tcp_reader_*`, `next_guest_after_*`, `succession.tcp_writer_dies_*` | A dead client blocks nothing for good | `delete_after_node_restart_and_killed_reader`, `guest_restarts_after_node_restart_and_kill`, `dead_tcp_guest_keeps_role_until_handover` |
+| `*_successors`, `*_recoveries`, `*_rivals`, `intermediate_volumes`, `recovery_branches`, `kept_predecessors`, and those of `names`, `abandoned_names` and `recovered_names` | A name never opens a replaced volume | `recovered_names`, `abandoned_names`, and `reused_names` for the data of earlier releases. **Those missed the [wrong answers](name-owners.md#the-store-does-not-order-two-volumes) that `shared_names` now covers** |
+| `paused_punches`, `salvaged_zeroes`, `space.sparse_ballast`, `wal_pinned_by_failing_replica` | They need the sparse engine's files | `wal_outages` and `full_disks` for failing and full disks, `imports` for old files |

@@ -20,7 +20,8 @@ already lists the written blocks, and which are discards. Laid over the image's 
 
 **More holders come in the background at 32 replicas for each, and clones wait for them at 128.** A single clone then never waits, and a burst does not land on three hosts. Both numbers are guesses from the 45 to 1,000 replicas of a host.
 
-**A controller that replaces a replica does not prefer the image's holders.** Heartbeats would have to list images. Each new disk copies the image once, for all its clones. The rebalancer has the hosts' statuses, and counts that copy.
+**A controller that replaces a replica prefers the voters of its host's other clones of that image,** if their rack is free. Without that, a lost host with 32 clones in a large fleet caused up to 32 copies of the image.
+Heartbeats that list images would know all holders, but grow with the images. The rebalancer has the hosts' statuses, and counts the copy.
 
 ## What went wrong
 
@@ -29,6 +30,8 @@ already lists the written blocks, and which are discards. Laid over the image's 
 - The cause in that seed was one rotten block in the last copy, which also kept any lost replica from being replaced. The image's fetch now copies such a block as corrupt after 60 s, as a resync does.
 - Status took a replica without its image for complete while the volume had no controller, and the rebalancer planned a clone's move without its image's bytes.
 - With one of the parent's hosts down, each clone waited a second for that host's status: 1.03 to 1.37 s in four runs. The survey now ends once the volume is known to serve: 0.07 to 0.44 s.
+- Random operations on real processes found that every clone was refused for seconds after one of three holders died: the publication's view of them is up to 5 s old, and the create's is fresh.
+  With a generated name the refusal also took 12 s. The create now gives up at once, and the request publishes to one more host. A fourth copy from the start would avoid that wait, but cost a third more for every image.
 
 Without the image in block status, three scenarios fail, the one on full disks among them. Without the gate, `a_learner_has_the_image_before_it_gets_a_vote` fails.
 

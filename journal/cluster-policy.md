@@ -12,3 +12,8 @@ Three expected failures revived a cancelled drain, and nothing could forget a ho
 | A generation in the host's certificate | Chosen. The id stays, and the protocol treats the new host as a wiped one. `join` requires empty disks |
 
 A cancellation that only the store and one host know is still lost while both are gone. No other node has any evidence of it.
+
+**A host below the finalized level.** 0c199d3e stopped such a node, so one wrong value in the store stopped the fleet. It now treats the store as down, which every volume survives.
+
+**The versions of `qvol attach`.** No host can dial a frontend. A field in the hello would have given the version, but not the VM names, which change. So the keepalive to its three rendezvous hosts
+became a status, and their reports carry it. The same status names a dead frontend in `guest_node_down`.

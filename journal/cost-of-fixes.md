@@ -1,6 +1,6 @@
 # What the fixes of 0.2.0 cost against 63c5d30
 
-Each bug's file has its own cost. This is the sum on the data path, by the method of [performance.md](../docs/performance.md#version-020), as the change of the median.
+Each bug's file has its own cost. This is the sum on the data path, by the method of [performance.md](../docs/performance.md), as the change of the median.
 
 | Load | b1f20a5, three runs each | 07c081f, five runs each | 129703d, five runs each | 1d97878, five runs each |
 |---|---|---|---|---|

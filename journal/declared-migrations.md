@@ -47,3 +47,6 @@ variants each have a counterexample. Those are the scenarios in `weaker_rules.rs
 - The conversion took 0.2.0's writer for the running guest. But 0.2.0 kept a writer through its host's reboot until the next write, so the upgrade fenced a restarted guest that had only read,
   and then admitted a second start. Two boots of one frontend cannot both run, so that reader becomes the successor, whichever of the two is the dead one. A reader on another frontend has the
   same record as a second start beside an idle guest. As a successor it would displace that guest with outdated memory, so it stays fenced, and the upgrade has a step for it.
+- A process that sent `NBD_CMD_DISC` on its recorded connection first, and then on an older one, kept the role: the first was cancelled, and the second named no record. The older connection now inherits the number.
+  Holding the first departure until no connection is left would be wrong, because a lost connection would then end a guest that is reconnecting.
+- A TCP guest was refused after its frontend's crash, because the old session's report counted for 750 ms while the new start's answer made the refusal final. An answer that contradicts the report now ends no wait.

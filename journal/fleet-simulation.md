@@ -78,3 +78,44 @@ changes the cache's format and the detection of a restored store.
   limit with 3.2 on 24 hosts. The limit measured the chunk size and not admission, so it was replaced: the
   control must miss the bystanders' target of 2, and the test requires twice the p99 of the run with
   admission. That factor is 2.9 on 60 hosts at peak load, but only 1.8 on 600 hosts at the sampled load.
+
+## The figures of 0.1.0
+
+One run each with seed 0, on 600 hosts unless a row says otherwise.
+
+| Scenario | Figure | Result | Target |
+|---|---|---|---|
+| `power-loss` | Time to writable, from the start of a majority's processes and the guest's: median, p99, maximum | 1.9, 2.0, 3.9 s | 5 s |
+| | Longest write after that | 36 ms | 30 s |
+| | The store returns contended: all 600 host records true after | 12 s | 30 s |
+| | Store writes of a host in 30 s: mean, maximum | 1.0, 2 | 5 |
+| | Control: a model of one-shot reports by each replica, writes that time out | 26,850 of 27,000 | |
+| | Creating 9,000 volumes on a healthy store | 1.1 s | 60 s |
+| `herd` | 200 hosts return, with 2,776 replicas 64 MiB stale: all healthy after | 17 s | |
+| | Time to writable: median, p99, maximum | 1.8, 2.4, 2.9 s | 5 s |
+| | Resync bytes over distinct bytes missed | 1.002 | 1.2 |
+| | Other volumes: p99 over the quiet p99, longest write | 1.5, 3.0 ms | 2, 100 ms |
+| | The same on 60 hosts at peak load | 1.3, 3.5 ms | 2, 100 ms |
+| | The same on 24 hosts with links of 2,000 Mbit/s | 1.7, 1.5 ms | 2, 100 ms |
+| | The same with 500 Mbit/s | 1.6, 17 ms | 2, 100 ms |
+| `unlimited-herd` | Control: that ratio without resync admission, in the same four runs | 3.7, 4.3, 8.9, 28 | |
+| `outage` | One rack lost: volumes without a majority, longest write | 0, 2.6 ms | 0, 100 ms |
+| | Half the racks lost for twice `replace_delay`, then back: replacements | 0 | 0 |
+| `lost-host` | 43 replicas rebuilt, from 42 hosts onto 40, **extrapolated** to 200 GB each | 25 min | 30 min |
+| | The same for 38 replicas on 60 hosts at peak load | 28 min | |
+| `stale-majority` | Time to writable with one of the two members 100 GB stale | 2.0 s | 5 s |
+| `steady` | 1.2 million writes a second for 1 s: median, p99, maximum | 0.48, 0.77, 1.6 ms | p99 10 ms |
+
+| For each host, at 40 writes a second | 600 hosts | 6,000 hosts |
+|---|---|---|
+| Messages a second | 673 | 700 |
+| Event loop iterations a second | 769 | 793 |
+| Connections: mean, maximum | 287, 365 | 325, 470 |
+
+## 2,000 hosts on 0.3.0
+
+**The target is missed.** `power-loss` cannot create its 30,000 volumes. The first 10,000 took 11.2 s, in which the hosts listed 16 million keys from a store that lists
+1 million a second. The next create got no answer from the store within 3 s. Every host reads every change, so the store's load is hosts times changes. Passing the changes on between hosts would remove that.
+
+`steady` and `stale-majority` were stopped unfinished after 6 and 19 CPU minutes on a busy machine, so a flat cost for each host is not shown for this version.
+A broadcast name check is not flat by design: when every guest opens its volume, each host decodes every name about 16 times.

@@ -49,3 +49,39 @@ Where `net.core.wmem_max` is 208 KiB, the send buffer is only 416 KiB. That gave
   round trip for each extent. Not built.
 - **Deep queues of 1 MiB reads take either about 0.8 or 1.4 to 2 ms of CPU each,** before and after these changes. The one expensive run that was profiled had read from
   remote replicas. One comparison had 777 µs for 5105b39 and 1,441 for the new build, and another 1,728 and 1,027.
+
+## Each kind of request on an idle machine
+
+Three nodes on tmpfs of a 32-core EPYC VM, without polling, and one filled volume of 128 MiB. A libnbd client ran each cell once, for 0.35 s, and read its last aligned
+change back. The copies of nbdcopy and `qemu-img convert` were compared with their source. fio's loads are those of `benchmarks/cpu`, and use only the Unix socket.
+Cells are µs: the latency at depth 1; the time for each request at depth 16, or 2 for 32 MiB; and the servers' CPU for each of those.
+
+| | Unix socket | TCP with TLS | `attach` |
+|---|---|---|---|
+| Read, 512 B | 253; 20; 36 | 317; 28; 47 | 316; 32; 56 |
+| Read, 4 KiB | 221; 20; 36 | 284; 30; 53 | 283; 33; 53 |
+| Read, 64 KiB | 275; 26; 67 | 541; 248; 307 | 440; 93; 218 |
+| Read, 1 MiB | 787; 304; 813 | **4,431; 3,406**; 1,894 | 1,465; 1,023; 2,652 |
+| Read, 32 MiB | 18,600; 17,700; 24,500 | 124,000; 116,000; 57,600 | 36,700; 38,800; 70,200 |
+| Write, 512 B | 371; 47; 85 | 430; 61; 141 | 511; 68; 109 |
+| Write, 4 KiB | 298; 45; 95 | 374; 48; 125 | 465; 61; 100 |
+| Write, unaligned 4 KiB | 509; 70; 182 | 547; 73; 196 | 516; 78; 166 |
+| Write, 64 KiB | 536; 104; 449 | 875; 228; 785 | 839; 147; 702 |
+| Write, 1 MiB | 2,563; 1,269; 5,390 | 6,232; 3,735; 8,020 | 3,186; 1,534; 7,245 |
+| Write, 32 MiB | 74,600; 77,200; 192,000 | 162,000; 158,000; 251,000 | 93,200; 84,700; 236,000 |
+| Discard, 512 B | 512; 55; 113 | 442; 52; 114 | 545; 61; 128 |
+| Discard, 4 KiB | 288; 28; 49 | 333; 27; 54 | 348; 35; 58 |
+| Discard, 32 MiB, mostly of holes | 319; 187; 205 | 315; 161; 211 | 355; 221; 259 |
+| Zeroes as a hole, the same | 348; 165; 219 | 330; 182; 191 | 382; 221; 261 |
+| Allocated zeroes, 4 KiB | 307; 36; 76 | 353; 39; 86 | 405; 47; 86 |
+| Allocated zeroes, 32 MiB | 60,000; 46,300; 173,000 | 57,200; 42,000; 161,000 | 75,100; 48,700; 220,000 |
+| Block status, 4 KiB | 175; 17; 25 | 278; 21; 33 | 258; 26; 29 |
+| Block status, 32 MiB | 169; 89; 97 | 257; 128; 112 | 307; 158; 155 |
+| nbdcopy in; out, MiB/s | 478; 999 | 229; 228 | 428; 587 |
+| `qemu-img convert` in; out, MiB/s | 342; 1,035 | Not run | 304; 783 |
+
+**The worst gap is TLS, and it remains.** A connection carries about 300 MiB/s, a tenth of the Unix socket's reads. The limit is ChaCha20 in the client's GnuTLS.
+The node prefers that cipher because a requested key update [corrupted a write](bugs/tls-key-update.md). AES-GCM would need the node to update only its own key, as peer links do,
+and a long test of real clients across both sides' updates with a full socket. That was not built. `qvol attach` on the client's machine encrypts with AES-GCM, at three times the rate.
+
+A write of 32 MiB runs at half the rate of small ones, because it is received whole before it starts. Traced guests send at most 2.5 MiB.

@@ -57,9 +57,34 @@ Five nodes shared four cores and one disk, at a load of about 80. The cause of t
 - An unused image kept its space for a day, so moving its clones off a filling disk freed none of it. A disk that admits no learner now frees it after a minute.
 - Ctrl-C deleted the partial copies at once, so each cancelled job restarted the publication that all others waited for. A disk now waits 2 s for another order.
 
+## Several chunks in flight
+
+On 30 real machines with round trips of 3 ms, 256 MiB took 10 s to reach three hosts, and 25 s more to reach all. On 497 it took 12 s and 41 s. The links allowed about 4 s for a copy.
+A fetch had one chunk of at most 256 KiB in flight, and asked for the next only once its disk had taken the last. Tests on loopback had hidden that.
+
+| Option | Result |
+|---|---|
+| Larger chunks | Not tried: a guest waits behind each chunk on the link and on the disk |
+| Storing chunks in any order, as a resync does | Not tried: the chained hash, the cursor and the serving of a prefix all need the order |
+| A window of 8 requests, reordered in memory | Chosen. A source may answer a part of a request, and the rest is asked again. After a refusal one request is in flight, so the rules for corrupt blocks see what they saw before |
+| The window alone, on a sparse snapshot | Worse: seven of eight reads fell into a hole. The first clone of 512 extents of 128 KiB took 4.4 s, against 3.2 s before |
+| The window, and the snapshot's extents kept from one read | Chosen: 2.0 s. Those are single runs on tmpfs, on ten cores of a busy machine |
+
+`benchmarks/one_machine/clones.py --rows publication` on the same cores, with 256 MiB, three runs each:
+
+| Seconds | 1 host | 3 hosts | 9 hosts |
+|---|---|---|---|
+| One chunk in flight | 5.5, 4.0, 4.7 | 5.4, 5.2, 5.8 | 7.7, 7.6, 7.2 |
+| Both changes | 2.9, 1.4, 1.2 | 2.7, 2.0, 1.7 | 4.0, 3.4, 3.3 |
+
+## The 60 s before a block is copied as corrupt
+
+The wait decides no content: the block stays marked, its repair goes on without end, and the search keeps every other holder from freeing its copy. It only lets a brief outage pass.
+What it lacked was a report. A clone then showed as healthy while the last intact copy of a block was on a stopped host, which an operator might have removed. `qvol status` now names such an image.
+
 ## Limits
 
-- A fetch has one chunk in flight, so a round trip bounds its rate.
+- A fetch from another disk's sparse part has one chunk in flight, since the holes' ends are unknown.
 - Only the fetching disk's throttle paces the reads of the snapshot. On the parent's disks they count as that volume's reads.
 - A gateway asks every host for its copies, every 2 s while it has callers. It may report a copy that another gateway deleted up to 5 s earlier. The shard then refuses the clone.
 - A damaged tree that also has a corrupt block cannot be checked against its hash. It serves its data to its own clones, and nothing to other disks. So damaged copies do not repair each other without a whole one or the snapshot.

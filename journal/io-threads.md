@@ -52,8 +52,29 @@ An earlier build, on Rayon's pool. Each row adds to the one above.
 Read tasks took a quarter off the busiest shard for large writes, and the rate did not follow. Why was not traced. Reply tasks did not relieve the gateway of
 small writes at all, and gained 11% of the reads only with four disks. Neither was timed on the later pool.
 
+## Reading the clients' small writes
+
+With the send tasks, one host reached 89,000 writes a second, and four disks gave 2.2 times one. Receiving a client's bytes, copying each payload, allocating it and computing its
+checksum then took 30% of the gateway's thread, in a profile on a busy machine. Each touches data that another core has just written.
+
+A task that only called `recv` would leave that cache miss to the gateway's copy. So a task also copies the payloads and computes their checksums. It leaves the input as it is, and
+the gateway decodes and admits each request as before. The copies are only a cache, so hangups, NBD_CMD_DISC and a planned restart see nothing new. Each of them first takes the input
+back, which cancels a task that has not started. Large writes, TLS connections and light guests are read by the gateway.
+
+The same method, on tmpfs, with one build and a switch:
+
+| Small writes | Without read tasks: k/s; gateway's CPU; all CPU | With them |
+|---|---|---|
+| 8 guests on one host, four disks | 82 (76 to 94); 11.9; 79 | 95 (90 to 109); 9.5; 79 |
+| 24 guests on three hosts, four disks | 190 (189 to 214); 14.4; 82 | 234 (202 to 242); 11.3; 79 |
+| The same, one disk | 96 (95 to 106); 19.4; 79 | 92 (86 to 98); 18.2; 90 |
+
+So they cost a seventh more CPU where one disk is the limit, and gain nothing there. Light guests' latency beside them was not measured.
+
+The gateway still makes about half of the reads, probably because a deep queue counts as light while all of it is in the socket. The commit "Use read tasks for a deep queue that is
+wholly in its socket" changes that. It is reverted, because it was never measured.
+
 ## What remains
 
-One host reaches 89% of the target for small writes, and four disks give 2.2 times one. The gateway is still the limit: 46% of its time is the kernel's, which
-receives requests and wakes clients, 12% is copying, and about a fifth is the protocol. For 3.2 times, a write must cost the gateway no more than one copy costs a shard.
-It costs about 1.4 times that, so the last target probably needs several gateways. A 10 Gb link ends at 140,000 writes a second.
+Four disks give 2.5 times the writes of one, against a target of 3.2. At 234,000 writes a second the three nodes use 18 of the machine's 32 hardware threads, beside 24 of fio. The target would need
+23, so one machine can hardly show it. A single gateway still bounds a host, but near the 140,000 writes a second at which a 10 Gb link ends.

@@ -1,7 +1,7 @@
 # The isolation benchmark, and version 0.1.0 on it
 
 One guest's trims stalled its neighbours for 32 s, and large writers raised a light guest's p99 a hundredfold. No benchmark showed either,
-so flow control had nothing to be tuned against. `benchmarks/isolation` does, and [docs/performance.md](../docs/performance.md#isolation) says how to run it.
+so flow control had nothing to be tuned against. `benchmarks/isolation` does, and [the earlier figures](earlier-figures.md#isolation) says how to run it.
 
 ## Choices
 
@@ -72,7 +72,7 @@ fio counts latency from when a write was sent, so these figures hold no backlog.
 
 ## With flow control
 
-[The docs](../docs/performance.md#isolation) have the current figures. An earlier run of the same kind, with the device's `LIGHT_TOLERANCE` at 1 ms and no
+[Another page](earlier-figures.md#isolation) has the figures. An earlier run of the same kind, with the device's `LIGHT_TOLERANCE` at 1 ms and no
 bound on the reads of one poll, had light p99s of 8.7, 13.6 and 8.6 ms beside large writes, depth 128 and large reads. The heavy guests kept 81, 74 and 68% of 0.1.0's rate.
 
 The other rows, with three nodes on one disk of an 8-core machine, one run of 6 s each. No row had a takeover:

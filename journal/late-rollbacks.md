@@ -78,7 +78,8 @@ after a partial restore with no rollback of a voter, and on a real disk that wou
 the evidence above. Only its blocks' contents, or the epochs of the entries that the storage replayed after the gap, could tell more.
 The latter [is now done](bugs/holder-with-wal-gap-is-deleted.md).
 
-**Bounds.** A holder without evidence of a rollback is still deleted if two more voters were replaced while absent, and its epoch was pruned meanwhile.
+**Bounds.** A config cannot keep every absent voter's archive. Beyond the bound, a holder was first deleted, and is now kept and reported, with or without a rollback. With a bound of two,
+a host that missed three replacements of one volume raised a false alarm, so it is eight. An archive has about 17 epochs, and exists only once the history was pruned.
 
 ## Not built: a learner that takes over the blocks of a replica in doubt
 

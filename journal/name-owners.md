@@ -53,7 +53,7 @@ A check needs an order of the two volumes, or else a leftover of a deleted volum
 | The store's revision | An unnoticed restore repeats it |
 | The time of the create, in seconds | The first choice. A clock that was ahead at the older create made the newer volume pass for a leftover, and the older opened although a host of the newer had answered. The same error let a real leftover block its successor. It now only adds refusals |
 | A create records its predecessors' ids | Chosen: a deletion is evidence that needs no clock. It costs a create one range read. The list is bounded, tombstones are pruned, and earlier releases recorded none, so the store decides about any other leftover, which blocks the name only during an outage |
-| Refuse the name beside every volume that is not known as deleted | Needs neither the store's decision nor a clock. But any old backup of one data directory would block a name until an operator deletes its replica |
+| Refuse the name beside every volume that is not known as deleted | Rejected at first, because an old backup of one data directory then blocks a name until an operator deletes its replica. [Chosen later](#the-store-does-not-order-two-volumes) |
 
 A repair without caches gives the name to the first volume that it hears of, which can be the older. The newer was then listed as a duplicate, and so ignored. It now refuses the name.
 A delete `--without-majority` of a duplicate had left no trace in the store, so it now flags that duplicate, or nothing would end the refusal.
@@ -64,3 +64,27 @@ A round does not wait for a failed link. Nothing dials a host that shares no vol
 
 A create counted a host as surveyed if it had answered that node, but ignored that answer's volumes once the host was unreachable again, as it does for the old reports of retired hosts.
 With the reconciler down, the name got a second volume. While the key `surveyed` exists, such volumes now keep their names on every node.
+
+## The store does not order two volumes
+
+An independent model-run test on real processes found two wrong answers (`shared_names.py`).
+
+| Finding | Cause | Rule |
+|---|---|---|
+| With the store down, `volume delete NAME` deleted the older volume, and `volume uri` printed its id, while handshakes were refused | A command asked only the hosts in its node's cache | A command runs the handshake's lookup. That also replaced a survey mode that waited 1 s for a dead member unless the store was up |
+| After a second wipe, the plain name opened the older volume beside a running replica of the newer | The store's owner won unless the other had a later creation time. A repair only guesses the owner, and volumes of 0.2.0 have no time | Only a deletion explains a replica or a listed duplicate |
+
+Status also omitted a duplicate whose hosts were silent, so no command could end its conflict. The price of the second rule is a refused name beside a restored replica of a forgotten volume,
+or a volume that 0.2.0 replaced by two recoveries. Status prints the delete for both.
+
+Refusing beside every cached listing was rejected. A host that returns to a build farm lists a deleted volume under each reused name, and would block them all until its sync, with the store up.
+
+**Why a listing must yield to the store.** Let V serve, the store list only V, and the host H list only W, whose hosts are down.
+In execution Y, W was deleted while H was away, its tombstone was forgotten, and V was created. In execution X, V was created first, the store was backed up, an unnoticed restore let W take the name,
+and then the backup was restored. Give X the same clock readings, and enough changes before the backup that H's revision is the lower one, and its token is pruned in both. Then V's members, H and the store have the same
+state in both. Y has only ordinary faults, so P4 makes the name open with no operator. So it opens in X. With right clocks, W's later creation time refuses it until H syncs.
+
+Both proofs compare the states that qvol keeps. They do not show that no protocol could keep more. For example, an owner does not record its duplicates in its config, so that knowledge ends with the store and all caches.
+
+**Second reading.** An independent model-run review checked both proofs against `find_conflicts` and `has_other_owner`, and found no error. The second rests on the forgotten tombstone:
+with all of them kept, V's predecessors would tell Y from X. So the guarantees now claim it only for a bounded history. Refusing until H has synced would not help, because that sync erases W in X too.

@@ -145,3 +145,30 @@ So both fail, and 0.2.0's [passes](bugs/fleet-collapses-when-short-of-cpu.md#thr
   are among the few named callers; an id is encoded as an array of integers, one call for each byte.
 - 9,000 volumes had 12,500 failovers and 10,000 handovers. Half of the failovers were done after 8 s, and the last after 22 s.
 - In one run, 2,300 dials ended with no handshake within 5 s, and were repeated.
+
+## The figures of 0.1.0
+
+Three runs each. The storm ran on an idle VM with 32 cores, without `--at-once`. The herd ran on one with 8 cores, with the data on tmpfs.
+
+| Storm: 600 nodes, 9,000 volumes | Three runs | Target |
+|---|---|---|
+| Creating the volumes | 6.8, 7.2, 6.7 s | 60 s |
+| Time to writable, median | 6.7, 6.5, 5.8 s | |
+| Time to writable, maximum | 9.8, 9.3, 8.0 s | Promise 10 s. Target 5 s, **missed** |
+| The median node meanwhile: on a core, waiting for one | 0.56 to 0.75 s, 7.8 to 11.6 s | |
+| Longest stall after that | 3.9, 3.9, 1.1 s | 30 s |
+| Blocks verified; none was wrong | 30,301, 38,848, 34,742 | |
+| `status` and `volume list` with the store down, at most | 0.17 and 0.25 s | 2 s |
+| The store is current, after the lock storm's end | 12.8, 14.0, 12.8 s | 30 s |
+| Store writes of a host: p99, maximum | 1, 7 | 5, **missed** by the maximum |
+| An idle node's share of a core: median, p99 | 0.8 to 1.0%, 1.6% | 1%, **missed** by the p99 |
+| An idle node's memory: median, maximum | 23, 46 MiB | 64 MiB |
+
+| Herd | Default admission | Control: admission off | Target |
+|---|---|---|---|
+| Other volumes' p99, quiet | 3.8, 3.5, 2.4 ms | 3.7, 1.8, 2.4 ms | |
+| The same over the whole resync | 7.9, 3.8, 4.7 ms | 49, 50, 58 ms | Twice the quiet value, **missed** in the first run (2.1 times) |
+| Their longest stall | 26, 28, 10 ms | 62, 69, 67 ms | 100 ms |
+| Time to writable on the returning hosts, maximum | 0.09, 0.08, 0.07 s | 0.07, 0.09, 0.11 s | 5 s |
+| Duration of the resync | 16.0, 15.5, 17.4 s | 6.3, 6.4, 5.4 s | |
+| Resync bytes over distinct bytes missed | 1.004, 1.002, 1.000 | 1.024, 1.023, 1.000 | 1.2 |

@@ -62,3 +62,8 @@ trials must tell that from a busy host.
 - A controller whose paths are all delayed, without loss, stays. Its echoes look like those of a busy host.
 - Added delay was tested only in the simulator and as a queue, because these kernels lack `netem`.
 - The frontend's relay through a member remains. The simulator's end-to-end rules depend on it.
+
+## A relay that fails too
+
+Under 5% loss on all paths of a host, a relay now and then passes a probe by luck, and then fails. The path then rechecked the relay, and only afterwards the direct route: 12 s after a relapse.
+It now rechecks the direct route first, and the relay only if that fails.

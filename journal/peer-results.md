@@ -1,6 +1,6 @@
-# The comparison's first full runs
+# The comparison's full runs
 
-`docs/performance.md` has the figures.
+[Earlier figures](earlier-figures.md) has the tables of the versions before 0.3.0.
 
 - The sustained comparison with Vitastor ran three rounds. The comparison of all systems was interrupted in its
   second round, when a build started on the machine, so it has two runs of qvol and Ceph and one of the others.
@@ -85,3 +85,11 @@ on an idle 32-core machine.
 | 4 KiB uniform writes, depth 32 | 42.0k (39.3k to 46.1k) | 44.3k (38.7k to 46.5k) |
 | 4 KiB reads, zipf 1.1, depth 32 | 141k (121k to 172k) | 115k (113k to 144k) |
 | 4 KiB writes, depth 1, one volume | 2,295 (2,071 to 2,393) | 2,041 (1,786 to 2,402) |
+
+## Version 0.3.0
+
+Commit 69ed4b66, in ten minutes on an otherwise idle machine. That forced volumes of 128 MiB and runs of 2 s, and ended the thin rows in their second round. `baseline` did not fit.
+
+- Both peers were slower than for 0.2.0's targets (Ceph 9k against 22k zipf writes a second), and 0.2.0 was not. The hypervisor's steal time was 4 to 13% during Ceph's turns, and at most 1% otherwise.
+- At depth 1 this version took 469, 689 and 696 µs, and 0.2.0 took 427 to 446. On a fresh cluster of another machine it took 322 µs. The row follows the uniform writes, so their write-backs are the first suspect.
+- Ceph's programs came from Debian 13's packages, and its OSD finds its classes only if it starts in `/usr`. Vitastor 3.2.3 had `cpp-btree` at 5dc1087, as before.

@@ -43,3 +43,14 @@ in three runs of 7 restarts each, and 8 and 10 ms in two runs without. The log s
 
 The 1.0 s after a crash was QEMU's first delay after a refused connection, in a cluster without systemd's socket. With a socket that stays open and a start 100 ms after the kill,
 a guest that reconnects at once had its next write after 212 to 250 ms in 6 kills. `RestartSec` was 250 ms, and is now 100 ms.
+
+## Later changes
+
+On two-core machines 3 ms apart, a reload cost a guest 168 ms in the median, and up to 599 ms. A trace on one machine was flat: 8 to 13 ms in `execve`, about 20 ms to start, and 10 ms of handshakes.
+The following changes were not measured one by one.
+
+- The controllers returned at the first status, while the disks were opening, so a takeover's pause followed the restart's. They now wait for the disks.
+- The descriptor table starts with 16,384 entries. Linux waits for an RCU grace period at each doubling of a shared table.
+- Before `execve`, the main thread takes a private descriptor table, and `socket-closer` closes the sockets in the old one. A thread that then hangs no longer holds them after a kill.
+- After a crash, a node waited for its disk or for the lease before it replaced its own controllers. Its sessions now do that, as those of `qvol attach` did. Guests with plain names
+  still wait about 250 ms longer, for the name check: 410 to 450 ms against 160 to 210 ms.

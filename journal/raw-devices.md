@@ -35,6 +35,20 @@ The counts are from `/sys/block/*/stat`, for each guest write and device. These 
 
 A device saves 14% of the flushes of first writes, and none of an overwrite. The rates differ by less than their noise.
 
+## Independent review
+
+A model that had not written the code read it, and ran loop devices with failed flushes, bad sectors, reformats and resizes. No run lost data or gave a wrong answer.
+
+| Defect | Found by | Fix |
+|---|---|---|
+| A write that grew a file, and a truncation, wrote the superblock and so flushed. The sync barrier expects no flush of them, so a failed one could drop a WAL frame that was then acknowledged | Reading | A length waits for the next sync, as in a file system |
+| After a failed or interrupted write of a record, the next could leave both copies unsynced. Another request's failed flush could drop one unnoticed | Reading | A write syncs first, and reads each copy back |
+| One bad sector in an unused record kept the disk from opening | `raw_devices.bad_sectors_in_records` | A failed repair is only logged |
+| A device that had shrunk was not reported | `raw_devices.resized_devices` | Its size is checked as a directory's names are |
+| A format kept a backup GPT | `raw_devices.reformatted_devices` | It zeroes the last 8 MiB |
+
+The barrier still does not see the flush of a backup of `disks.json`, on a device or in a directory, nor another program's. Drives with power-loss protection have no cache to drop.
+
 ## Not tested
 
 Only loop devices were used. So the WWIDs and UUIDs of real drives, LVM and RAID are untested, and so are the udev rule and the unit's drop-in.

@@ -1,7 +1,7 @@
 # Rows on thin volumes, and version 0.1.0 on them
 
 The comparison ran 4 KiB overwrites on small, prefilled volumes. Traced guests send larger writes, mostly into holes of 200 GB volumes that are soon trimmed and
-deleted. `benchmarks/compare --thin` has those rows, and [docs/performance.md](../docs/performance.md#thin-volumes) says how to run them.
+deleted. `benchmarks/compare --thin` has those rows, and [the earlier figures](earlier-figures.md#thin-volumes) says how to run them.
 
 ## Choices
 

@@ -75,6 +75,22 @@ Chunks in flight explain the idle gain, since no write is there to cut the rate.
 7.8, 7.1 and 13.3 ms, against targets of 12.7, 12.7 and 10.2. The loaded runs counted a last sample that may have come after the copy's end, which lowers their rates.
 An idle machine with a real disk has not been measured.
 
+## A lost host takes 28 minutes, not 15
+
+`qvol-sim fleet lost-host --host-count 48 --rack-count 12`, extrapolated from 4 GB to 200 GB a volume, one run each:
+
+| | Minutes | Target hosts for 43 replicas |
+|---|---|---|
+| 2,000 writes a second on each host | 28.4 | 24 |
+| 40 writes a second | 27.6 | 25 |
+| That, if a replacement first asks four hosts for a disk without learners, and four for a disk with one (not merged) | 17.5; 24.6 with seed 1 | 37 |
+
+So the load is not the limit, and neither are the links. A disk copies 200 GB in 6.4 minutes at `resync_max_rate`, and the controllers choose independently, so some disk gets about four
+replicas. The target needs at most two on every source and target. A fleet of 600 hosts has fewer collisions, and has not been run again.
+
+`benchmarks/rebuild` on tmpfs and ten reserved cores gave 142 to 333 MiB/s idle, and 24 to 31 beside 6,000 writes a second. The rest of the virtual machine was overloaded,
+and the guests' p99 was 17 to 26 ms before the move, so these figures say nothing about the rate.
+
 ## Order
 
 A move off a full disk has two complete copies, as a rebuild has, and the copy that was further along went first. In `full_resyncs.rebuild_from_shared_sources.moving_neighbours`

@@ -57,4 +57,63 @@ A broadcast now says whether a handshake waits only for it, so a relay's own age
 A timeout of 190 s ended the second run during its verification. The maximum and the stalls are as before, but **opening 9,000 plain names is much slower**, and the median is worse.
 The cause was not traced. One suspect is that a lookup polls its volume's hosts for as long as it waits for a check, which adds to the overload. A result that expires after 1 s is then broadcast again.
 
-Not tried: a guest's node that takes its volumes over at its start, which would save the second takeover and its connections.
+## Where the time goes
+
+`storm.py --at-once` on idle VMs with 32 cores, with a build that logged each phase and counted the messages. Each column is one run, and has the changes of those to its left.
+The cells are the seconds from the release until half, 90% and the last had finished. The first two columns ran on one VM, and the third on another.
+
+| | 011c1620 | One election | And the broadcasts' fix, urgent checks (7bfb4a5a) |
+|---|---|---|---|
+| Process started | 0.3, 0.4, 1.3 | 0.3, 0.4, 1.7 | 0.7, 3.1, 4.6 |
+| Cached catalog loaded | 0.8, 1.1, 2.1 | 0.7, 1.1, 1.9 | 0.7, 3.2, 4.9 |
+| Disk open | 2.2, 4.4, 5.1 | 2.3, 3.9, 4.6 | 2.5, 5.5, 6.9 |
+| Control links | 3.3, 13.3, 31.3 | 3.2, 9.0, 17.8 | 4.7, 11.6, 28.4 |
+| Elections | 8.8, 14.3, 31.0 | 8.3, 11.1, 16.6 | 10.7, 17.2, 25.3 |
+| Early name checks | 11.8, 21.6, 30.7 | 9.4, 15.8, 17.9 | 10.5, 17.6, 23.1 |
+| NBD handshakes | 12.0, 16.1, 30.3 | 10.0, 13.1, 16.6 | 11.5, 17.7, 26.0 |
+| Handovers | 20.7, 27.2, 31.4 | 17.1, 17.8, 17.9 | 23.4, 27.1, 28.4 |
+| **Writable: median, maximum** | 17.5, 30.4 | 10.9, 16.9 | 12.6, 27.4 |
+| The same in other runs, under `perf` or without the counters | | 12.1, 15.7; 11.1, 14.7 | 12.7, 23.8; 11.6, 20.8; 11.9, 21.0 |
+| Failovers, handovers | 12,648, 11,404 | 9,946, 580 | 10,150, 1,632 |
+| Rounds of name checks | 1,333 | 932 | 4,456 |
+| For each node: TLS handshakes, packets, batches of broadcasts | 594, 8,459, 754 | 356, 3,912, 425 | 373, 5,840, 1,687 |
+| The median node until all is healthy: on a core, waiting for one | 1.68, 27.1 s | 1.01, 14.9 s | 1.52, 22.5 s |
+| The machine: user, kernel, idle, disk wait | 64, 26, 9, 1% | 61, 27, 10, 1% | 66, 25, 7, 1% |
+
+The machine computes throughout, and the last volumes are last because their hosts wait for a core. The third column's later process starts were not traced.
+
+## One election
+
+The host of a volume's last controller now stands for election as soon as it needs the volume, and the restarted members wait for it. A query from any other node ends that wait.
+In the second column, a waiting lookup also asks one node instead of four, and queries repeat only once a second. Those gains were not measured apart.
+
+## Why opening 9,000 plain names took 20 s
+
+| Store down | 011c1620 | A waiting lookup asks one node | And the broadcasts' fix |
+|---|---|---|---|
+| Open: half, 90%, last | 8.4, 10.9, 15.4 s | 5.9, 8.2, 13.7 s | 3.0, 3.9, 4.4 s |
+| Until the load has run | 27.0 s | 21.1 s | 8.3 s |
+| `Locate` messages of a node | 490 | 50 | 46 |
+| Names that a node sends | 1,469,000 | 1,297,000 | 143,000 |
+
+The suspected polling was the smaller cause. One flood is 9,000 names to 16 neighbors, or 144,000, and the counters showed ten times that. A host judged a new batch
+before it had any receivers, so all counted as silent. If the next tick had a batch too, that state never ended: each batch repeated all earlier checks, and a round waited for 5 s.
+
+## What failed: urgent checks in the storm
+
+On 497 separate machines, 19 guests' hosts waited 4.5 to 6.5 s with their controllers elected. The code suggested early checks, which an overloaded host holds for 0.9 s a hop.
+So the third column forwarded every check after 0.1 s, and started it before the volume served on any starting host. On the starved fleet that made five times the rounds
+and four times the batches, and lost most of the second column's gain. It also had fewer repeated heartbeats and echoes, and a longer timeout for handshakes.
+
+Since 69f9c1b1 a host with a scheduling delay of 50 ms starts the slow, batched check again, and any other the urgent one. **That combination has not run with 600 nodes on one machine.**
+
+## What stands in the way
+
+**10 s** leave a node 0.53 s of CPU, and the best runs used 0.9 to 1.0 s until all was healthy. Their first 10 s were about 40% TLS handshakes, 12% socket calls, 11% encoding and decoding,
+and 4% loading the catalog and opening the disk. The share of the handshakes is an estimate: it includes the 25% of the samples without a stack, as ring's assembly keeps no frame pointers.
+A node needs about 180 control links and 90 data links. At an estimated 0.6 ms each they take 0.16 s, or 3 s of the machine, which is the limit of this design.
+Not tried: resuming the control link's session for the data link, caching verified chains, and not returning a broadcast to its sender.
+
+**An idle node** takes 2.0 to 2.2% of a core among 600, against a target of 1%. Among 50 it took 2.6% on a busy machine, with about 130 iterations and 46 packets a second:
+23 leases, 23 reports and 22 heartbeats. That was not reduced. It needs one lease for each pair of hosts, inside the heartbeat, and ticks that stop while nothing is due.
+A node had about 20 threads after the restart. The I/O threads and tokio's blocking threads have fixed limits.

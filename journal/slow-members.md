@@ -98,3 +98,12 @@ link, disk or CPU. It is the bottleneck once a write has waited 15 ms in the con
 
 In the simulator, one guest with 1 MiB writes at depth 16 waits at most 100 ms for a link, disk or CPU that is 2 to 10,000 times slower, against 28 ms without a fault.
 Four such guests on one node wait up to 0.3 s for a slow link, against 0.11 s. `cargo test -p qvol-sim --test scenarios bottlenecks -- --nocapture` prints each figure.
+
+## A lagging member and a second failure
+
+On 497 machines, the hottest volumes whose quorum came to need a starved host fell seconds behind. Most of that was the benchmark, which counts from when a write was due: such a volume ran at
+about 200 of its 860 writes a second. But the simulator showed a real wait too. A member that takes a little less than a paced guest writes holds no write, so no rule skipped it, and its credit
+let it lag by seconds. When another member died, the next commit waited for that backlog.
+
+Such a member is now skipped at a lag of 0.5 s. The wait after the death is 0.39 s beside a slow link and 0.28 s beside a slow CPU. Without the rule, a variant of the scenario that also had a bulk backlog gave 3.6 and 1.25 s.
+A first version compared the lag only with the quorum's latency, and skipped members in four scenarios of plain saturation. So it also requires a prompt quorum and a nearly empty buffer.

@@ -18,4 +18,4 @@ Two things were missing from the count: the previous checkpoint's spill, which t
 
 **Tests.** `spilled_tails` and `mapped_space` in `qvol-storage`, and `full_disks.mapped_overwrite_beside_many_replicas.default_wal`, with 1,000 replicas.
 `checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system` now waits for credit before each entry, as a shard does, because credit is withheld while the files' growth is late.
-Its earlier form, which ignores the credit, stays as an expected failure. Both check that the tails are whole once there is space.
+Its earlier form, which ignores the credit, has 12 MiB of tails and no file to hold them, and checks that the checkpoint waits. Both check that the tails are whole once there is space.

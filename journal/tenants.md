@@ -41,3 +41,11 @@ That lock let requests to `N` nodes take the rest of a quota `N` times, so it no
 takes it after 10 s at one revision. Forwarding each request to one node was rejected: the nodes would have to agree on which, and the admin API trusts no host to name a caller.
 
 A snapshot counts at its full size. Its `written_bytes` would be fairer, but is unknown when the snapshot is admitted, and while its controller does not answer.
+
+## An independent review
+
+A model-run review found two faults. The listener without certificates listed every tenant's volume names, in its search, its problems and its metrics' labels.
+Omitting those volumes would have silenced their alerts for anyone who scrapes that listener, and renaming them before the diagnosis would have hidden conflicts of names. So the finished report gets their ids.
+
+And a create and `tenant delete` could both succeed. The quota's lock covers only tenants with a quota, and taking it for all would serialize every tenant's creates.
+Now each side acts first and checks afterwards: the deletion sets the quota to 0 and surveys again, and a create that ends under that quota deletes its volumes.

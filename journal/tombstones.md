@@ -85,3 +85,6 @@ and a guest of another volume makes 500 writes a second. The rate and its longes
 - A restore that no cache contradicts keeps the history number, so an unfinished create in the backup looks like one that a crash interrupted. It runs again, as an empty volume
   with a new id (the same id once in 16,384). A clock could tell them apart, but would drop pending creates under churn.
 - These grow with live state, in one message of at most 32 MiB: the catalog that a frontend fetches, and a host's busy volumes. The host table and the witnesses grow with the hosts that ever joined.
+
+A later run with a release build, at a load average of 30 to 110 on 22 shared cores, was stopped after 120,000 deletes. Memory stayed at 69 to 73 MiB from 48,000 on, a disk at 208 MiB with under 2,400 tombstones,
+and the store at 19 MiB. Its rates (54 to 117 a second) and the guest's longest wait (419 ms) describe that load, and not the product.

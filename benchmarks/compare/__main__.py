@@ -31,6 +31,7 @@ from disks import (
 )
 from processes import MIB, BenchmarkError, run_command, run_main, wait_until
 from real_size import (
+    CLONE_ROW,
     THIN_WORKLOADS,
     Figures,
     ThinWorkload,
@@ -231,8 +232,10 @@ def measure_row(
     wait_until("all copies are complete", lambda: system.is_healthy(volumes))
     values = [f"{figures[m.key]:,.0f} {m.unit}" for m in workload.metrics]
     log_progress(f"  {workload.name}: {', '.join(values)}")
+    # qvol counts the copies of an image as resyncs.
+    expected_bytes = start_bytes + figures.get("image_bytes", 0)
     return figures | {
-        "resynced_mib": (system.count_resynced_bytes() - start_bytes) / MIB
+        "resynced_mib": (system.count_resynced_bytes() - expected_bytes) / MIB
     }
 
 
@@ -296,6 +299,7 @@ def list_turns(
 ) -> list[Callable[[], dict[str, Figures]]]:
     if arguments.thin:
         rows = [one for one in THIN_WORKLOADS if one.name in arguments.rows]
+        rows = [one for one in rows if one is not CLONE_ROW or system.can_clone()]
         return [
             partial(run_thin_turn, system, group, directory, arguments)
             for group in group_thin_workloads(rows)

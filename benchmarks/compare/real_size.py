@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from functools import partial
+from statistics import median
 
 from processes import MIB, BenchmarkError, read_cpu_seconds, wait_for_idle
 from systems import IDLE_CHECKPOINT_SECONDS, FioOptions, System, Volume, run_in_parallel
@@ -191,6 +192,44 @@ def run_first_writes(turn: Turn) -> Figures:
     return figures
 
 
+def create_clones(turn: Turn) -> tuple[Turn, Figures]:
+    """Return a turn on clones of the first volume, and what it took to create them."""
+    parent = replace(turn, volumes=turn.volumes[:1], extents=[])
+    parent.fill_extents(SMALL_EXTENT_BYTES)
+    turn.system.create_snapshot(parent.volumes[0])
+    clones = [
+        replace(volume, name=f"clone{volume.host_index}", is_short_lived=True)
+        for volume in turn.volumes
+    ]
+    durations, start_bytes = [], turn.system.count_resynced_bytes()
+    for clone in clones:
+        start_time = time.monotonic()
+        turn.system.clone_snapshot(parent.volumes[0], clone)
+        durations.append(time.monotonic() - start_time)
+    return replace(parent, volumes=clones), {
+        "first_clone_ms": durations[0] * 1e3,
+        "clone_ms": median(durations[1:]) * 1e3,
+        "image_bytes": turn.system.count_resynced_bytes() - start_bytes,
+    }
+
+
+def run_clone_requests(turn: Turn) -> Figures:
+    """Read the image through its clones, and then write over its data for the first time."""
+    turn, creation = create_clones(turn)
+    reads = run_timed_requests(turn, "read", BLOCK_BYTES, GUEST_DEPTH)
+    blocks = split_extents(turn.extents, BLOCK_BYTES)
+    count = turn.count_scattered_writes()
+    orders = {volume: random.sample(blocks, len(blocks)) for volume in turn.volumes}
+    writes = {volume: order[:count] for volume, order in orders.items()}
+    # With the image's kind of checksum, a lost write would read back as valid.
+    options: FioOptions = {"verify": "xxhash"}
+    figures = measure_requests(turn.system, "write", writes, options)
+    replay_requests(turn.system, "read", writes, options)
+    unwritten = {volume: order[count:][:count] for volume, order in orders.items()}
+    replay_requests(turn.system, "read", unwritten, {})
+    return figures | creation | {"read_iops": reads["iops"]}
+
+
 def run_timed_requests(
     turn: Turn, direction: str, size_bytes: int, depth: int, skew: float = 0
 ) -> Figures:
@@ -335,6 +374,16 @@ SIZE_ROWS = [
     for depth in (1, GUEST_DEPTH)
     for size_kib in sizes_kib
 ]
+CLONE_ROW = ThinWorkload(
+    "clones",
+    [
+        *build_small_write_metrics("A clone's 4 KiB first writes"),
+        Metric("read_iops", "4 KiB reads of its image", "1/s", True),
+        Metric("first_clone_ms", "The first clone", "ms", False),
+        Metric("clone_ms", "Each further clone", "ms", False),
+    ],
+    run_clone_requests,
+)
 THIN_WORKLOADS = [
     *LIFE_CYCLES,
     ThinWorkload(
@@ -342,6 +391,7 @@ THIN_WORKLOADS = [
         build_small_write_metrics("4 KiB first writes, uniform"),
         run_first_writes,
     ),
+    CLONE_ROW,
     build_overwrites("zipf-overwrite", "zipf 1.1", 1.1),
     build_overwrites("uniform-overwrite", "uniform", 0),
     *SIZE_ROWS,

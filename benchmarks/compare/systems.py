@@ -33,6 +33,7 @@ PLACEMENT_GROUP_COUNT = 64
 #: A qvol node starts a checkpoint 3 s after its last write.
 IDLE_CHECKPOINT_SECONDS = 3.5
 PAUSE_SETTLE_SECONDS = 0.5
+SNAPSHOT_NAME = "golden"
 
 FioOptions = dict[str, object]
 Item = TypeVar("Item")
@@ -46,7 +47,7 @@ class Volume:
     host_index: int
     #: The most that is allocated in it, if it is thin.
     data_mib: int | None = None
-    #: Whether the time to delete it counts.
+    #: Whether it is a job's disk or its parent, which Ceph would give an object map.
     is_short_lived: bool = False
 
 
@@ -96,6 +97,15 @@ class System(ABC):
 
     @abstractmethod
     def get_fio_options(self, volume: Volume) -> FioOptions: ...
+
+    def can_clone(self) -> bool:
+        return self.role == "peer"
+
+    def create_snapshot(self, volume: Volume) -> None:
+        raise NotImplementedError
+
+    def clone_snapshot(self, parent: Volume, clone: Volume) -> None:
+        raise NotImplementedError
 
     def is_healthy(self, volumes: list[Volume]) -> bool:
         """Return whether all copies are complete."""
@@ -155,6 +165,15 @@ class Qvol(System):
         # fio closes its connections without releasing the writer role.
         self.run_volume("delete", volume.name, "--force")
 
+    def can_clone(self) -> bool:
+        return "clone" in run_command(self.binary, "volume", "--help")
+
+    def create_snapshot(self, volume: Volume) -> None:
+        self.run_cli("snapshot", "create", volume.name, SNAPSHOT_NAME)
+
+    def clone_snapshot(self, parent: Volume, clone: Volume) -> None:
+        self.run_volume("clone", f"{parent.name}/{SNAPSHOT_NAME}", clone.name)
+
     def get_fio_options(self, volume: Volume) -> FioOptions:
         socket = quote(self.sockets[volume.host_index % len(self.sockets)])
         return {"ioengine": "nbd", "uri": f"nbd+unix:///{volume.name}?socket={socket}"}
@@ -165,7 +184,7 @@ class Qvol(System):
             states = [replica["state"] for replica in status["replicas"]]
             if status["state"] != "healthy" or states != ["complete"] * REPLICA_COUNT:
                 return False
-        return len(statuses) == len(volumes)
+        return {it.name for it in volumes} <= {status["name"] for status in statuses}
 
     def check_replicas(
         self, volumes: list[Volume], is_filled: bool, last_write_time: float
@@ -216,8 +235,11 @@ class Qvol(System):
         return run_command(*command, environment=self.environment)
 
     def run_volume(self, *arguments: str) -> str:
+        return self.run_cli("volume", *arguments)
+
+    def run_cli(self, *arguments: str) -> str:
         config = self.directory / "qvol.toml"
-        return run_command(self.binary, "--config", config, "volume", *arguments)
+        return run_command(self.binary, "--config", config, *arguments)
 
 
 class Ceph(System):
@@ -266,11 +288,22 @@ class Ceph(System):
         run_in_parallel(self.create_volume, volumes)
 
     def create_volume(self, volume: Volume) -> None:
-        # The exclusive lock and the object map slow writes down. But without them, a
-        # delete visits every object that the image could have.
-        features = "layering" + ",exclusive-lock,object-map" * volume.is_short_lived
-        options = [f"--image-feature={features}", f"--size={volume.size_mib}M"]
+        options = [self.get_feature_option(volume), f"--size={volume.size_mib}M"]
         self.run_tool("rbd", "create", *options, volume.name)
+
+    def get_feature_option(self, volume: Volume) -> str:
+        # The exclusive lock and the object map slow writes down. But without them, a delete
+        # visits every possible object, and a clone looks for its own before the parent's.
+        features = "layering" + ",exclusive-lock,object-map" * volume.is_short_lived
+        return f"--image-feature={features}"
+
+    def create_snapshot(self, volume: Volume) -> None:
+        self.run_tool("rbd", "snap", "create", f"{volume.name}@{SNAPSHOT_NAME}")
+        self.run_tool("rbd", "snap", "protect", f"{volume.name}@{SNAPSHOT_NAME}")
+
+    def clone_snapshot(self, parent: Volume, clone: Volume) -> None:
+        names = [f"{parent.name}@{SNAPSHOT_NAME}", clone.name]
+        self.run_tool("rbd", "clone", self.get_feature_option(clone), *names)
 
     def delete_volume(self, volume: Volume) -> None:
         self.run_tool("rbd", "rm", "--no-progress", volume.name)
@@ -385,6 +418,12 @@ class Vitastor(System):
 
     def delete_volume(self, volume: Volume) -> None:
         self.run_cli("rm", volume.name)
+
+    def create_snapshot(self, volume: Volume) -> None:
+        self.run_cli("snap-create", f"{volume.name}@{SNAPSHOT_NAME}")
+
+    def clone_snapshot(self, parent: Volume, clone: Volume) -> None:
+        self.run_cli("create", "--parent", f"{parent.name}@{SNAPSHOT_NAME}", clone.name)
 
     def start_etcd(self, cleanup: ExitStack) -> str:
         client_url, peer_url = (f"http://127.0.0.1:{find_free_port()}" for _ in "ab")

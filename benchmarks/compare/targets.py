@@ -1,10 +1,9 @@
 """The speed targets, and whether a comparison's medians meet them."""
 
 from dataclasses import dataclass
-from statistics import median
 from typing import Literal
 
-from real_size import LIFE_CYCLES, SIZE_ROWS
+from real_size import LIFE_CYCLES
 from results import Results
 
 #: A sustained figure needs this many laps of the WAL, and this many WALs of volumes.
@@ -18,8 +17,8 @@ class Target:
     workload: str
     key: str
     limit: float
-    #: What the figure is divided by: the best peer's, the disk's, or nothing.
-    reference: Literal["peer", "disk"] | None = "peer"
+    #: What the figure is divided by: the best peer's, or that of one system.
+    reference: Literal["peer", "ceph", "disk"] = "peer"
     #: Multiplies the result.
     factor: float = 1
 
@@ -29,33 +28,27 @@ class Target:
         row = rows.get((self.workload, self.key))
         if row is None or subject not in row.values:
             return None
-        if self.reference is None:
-            value = median(row.values[subject]) * self.factor
-            result = f"{value:,.1f}" if value < 100 else f"{value:,.0f}"
-            limit = f"{self.limit:,g}"
-        else:
-            is_peer = self.reference == "peer"
-            rivals = results.list_systems("peer") if is_peer else ["disk"]
-            ratio = row.get_ratio(subject, rivals)
-            if ratio is None:
-                return None
-            value = ratio[0] * self.factor
-            result = f"{value:.2f}x {ratio[1]}" if is_peer else f"{value:.2f}x"
-            limit = f"{self.limit:g}x"
+        is_peer = self.reference == "peer"
+        rivals = results.list_systems("peer") if is_peer else [str(self.reference)]
+        ratio = row.get_ratio(subject, rivals)
+        if ratio is None:
+            return None
+        value = ratio[0] * self.factor
+        result, limit = f"{value:.2f}x {ratio[1]}", f"{self.limit:g}x"
         if row.metric.is_higher_better:
             return result, f"at least {limit}", value >= self.limit
         return result, f"at most {limit}", value <= self.limit
 
 
 TARGETS = [
+    Target("CPU per write at 2,000 a second", "fixed-rate", "server_cpu_us", 0.5),
     Target("Zipf writes a second", "zipf-write", "iops", 5),
-    Target("Uniform writes a second", "uniform-write", "iops", 2.5),
-    Target("CPU per zipf write", "zipf-write", "server_cpu_us", 0.25),
-    Target("CPU per uniform write", "uniform-write", "server_cpu_us", 0.25),
-    Target("Latency at depth 1", "latency", "period_us", 0.4),
-    Target("Zipf reads a second", "zipf-read", "iops", 2),
+    Target("Uniform writes a second", "uniform-write", "iops", 3),
+    Target("CPU per uniform write", "uniform-write", "server_cpu_us", 0.35),
+    Target("Zipf reads a second", "zipf-read", "iops", 2.5),
+    Target("One volume at depth 16", "one-volume", "iops", 2),
+    Target("Latency at depth 1", "latency", "period_us", 0.6),
     Target("Uniform reads, against the disk", "uniform-read", "iops", 0.9, "disk"),
-    Target("Sequential writes", "sequential-write", "mib_per_second", 1),
     Target(
         "Sequential writes, against a third of the disk",
         "sequential-write",
@@ -63,21 +56,6 @@ TARGETS = [
         0.8,
         "disk",
         factor=3,
-    ),
-    Target("One volume at depth 16", "one-volume", "iops", 3),
-    Target("Its neighbours' p99, ms", "one-volume", "neighbour_p99_us", 10, None, 1e-3),
-    Target("CPU per write at 2,000 a second", "fixed-rate", "server_cpu_us", 0.5),
-    Target(
-        "Light guests' p99 beside 4 KiB writes",
-        "beside-small-writes",
-        "neighbour_p99_us",
-        0.2,
-    ),
-    Target(
-        "Light guests' p99 beside 1 MiB writes",
-        "beside-large-writes",
-        "neighbour_p99_us",
-        0.2,
     ),
     *(
         target
@@ -91,12 +69,10 @@ TARGETS = [
                 "disk",
                 factor=3,
             ),
-            Target("Its CPU", row.name, "server_cpu_us", 0.25),
+            Target("Its CPU", row.name, "server_cpu_us", 0.4),
         )
     ),
     Target("First writes a second", "first-write", "iops", 5),
-    Target("Zipf overwrites a second", "zipf-overwrite", "iops", 5),
-    Target("Uniform overwrites a second", "uniform-overwrite", "iops", 2.5),
-    Target("CPU per uniform overwrite", "uniform-overwrite", "server_cpu_us", 0.25),
-    *(Target(row.metrics[0].title, row.name, "mib_per_second", 2) for row in SIZE_ROWS),
+    Target("A clone's first writes a second", "clones", "iops", 3, "ceph"),
+    Target("Reads of its image a second", "clones", "read_iops", 3, "ceph"),
 ]

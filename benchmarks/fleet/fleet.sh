@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # The steps of a test on separate machines. Run `prepare` once, copy BUNDLE to every machine, and run
-# the other steps there with any tool that starts a command on many machines. `qvol` and, for the
+# the other steps there with any tool that starts a command on many machines. `qvol`, `qemu-img` and, for the
 # store, `etcd` must be on PATH. The load overwrites the volumes. docs/scale.md has the sequence.
 set -euo pipefail
 
-readonly VOLUMES_PER_HOST=15
+readonly VOLUMES_PER_HOST=15 IMAGE_MIB=256 CLONE_COUNT=2000 RACK_UPGRADE_SECONDS=4
 readonly PAUSED_HOST_INDEX=3 KILLED_HOST_INDEX=4 KILLED_RACK_INDEX=5 QUERYING_HOST_INDEX=6
 
 print_usage() {
@@ -17,23 +17,29 @@ usage: fleet.sh prepare BUNDLE DIRECTORY RACK_COUNT STORE_HOST,... HOST...
        fleet.sh load    BUNDLE HOST RESULTS LABEL MEAN_RATE [BENCH_OPTION...]
        fleet.sh faults  BUNDLE HOST RESULTS UNIX_TIME
        fleet.sh restart BUNDLE HOST RESULTS UNIX_TIME
+       fleet.sh clone   BUNDLE HOST RESULTS
+       fleet.sh boot    BUNDLE HOST RESULTS UNIX_TIME SNAPSHOT_ID
+       fleet.sh upgrade BUNDLE HOST RESULTS UNIX_TIME NEW_BINARY
 DIRECTORY is on the disk under test. RESULTS is a directory on a disk that keeps its data.
 USAGE
     exit 2
 }
 
 prepare_bundle() {
-    local directory=$1 rack_count=$2 store_hosts=$3 index=0
+    local directory=$1 rack_count=$2 store_hosts=$3 index
     shift 3
     local hosts=("$@") seeds
     seeds=$(IFS=,; echo "${*:1:3}")
     qvol init --dir "$bundle" --seeds "$seeds" --etcd "http://${store_hosts//,/:2379,http://}:2379" >&2
     sed -i "s|^\[node\]$|&\ndata_directory = \"$directory/data\"\nnbd_socket = \"$directory/nbd.sock\"|" \
         "$bundle/qvol.toml"
-    for host in "${hosts[@]}"; do
-        qvol --config "$bundle/qvol.toml" invite "$host" --rack "rack$((index++ % rack_count))" \
-            >"$bundle/$host.invitation"
+    # Each invitation waits for an answer of the cluster, which does not run yet.
+    for index in "${!hosts[@]}"; do
+        qvol --config "$bundle/qvol.toml" invite "${hosts[index]}" --rack "rack$((index % rack_count))" \
+            >"$bundle/${hosts[index]}.invitation" &
+        ((index % 60 != 59)) || wait
     done
+    wait
     echo "${directory@A} ${rack_count@A} ${store_hosts@A} hosts=(${hosts[*]@Q})" >"$bundle/layout"
 }
 
@@ -84,14 +90,25 @@ time_command() {
     shift
     qvol --config "$bundle/qvol.toml" "$@" >"$results/$label.txt" 2>&1 || code=$?
     log_event "$label: exit code $code after $(((${EPOCHREALTIME/./} - start) / 1000)) ms"
+    return $code
+}
+
+# The same incompressible bytes on every host.
+write_image() {
+    head --bytes "${IMAGE_MIB}M" /dev/zero |
+        openssl enc -aes-128-ctr -K "$(printf %032d 1)" -iv "$(printf %032d 1)" >"$directory/image.raw"
 }
 
 create_volumes() {
     time_command create volume create vm --size 200GB --count $((${#hosts[@]} * VOLUMES_PER_HOST))
+    write_image
+    time_command import volume import base "$directory/image.raw" --socket "$directory/nbd.sock"
+    time_command snapshot snapshot create base golden
+    time_command snapshots snapshot list base --json
 }
 
 query_cluster() {
-    time_command "status-$1" status
+    time_command "status-$1" status || true
     time_command "list-$1" volume list --json
 }
 
@@ -101,7 +118,7 @@ run_bench() {
     for ((index = 1; index <= VOLUMES_PER_HOST; index++)); do
         uris+=("nbd+unix:///vm-$((host_index * VOLUMES_PER_HOST + index))?socket=$directory/nbd.sock")
     done
-    qvol bench "${uris[@]}" --span 32MiB --threads 1 --reconnect fast --json "$@" \
+    qvol bench "${uris[@]}" --span 32MiB --threads 1 --reconnect "${reconnect:-fast}" --json "$@" \
         >"$results/$label.json" || log_event "$label failed"
 }
 
@@ -120,9 +137,11 @@ save_peers() {
 }
 
 start_probe() {
-    local peers
+    local peers interface
     mapfile -t peers <"$results/peers"
     "$(dirname "$0")/probe.py" "$directory" "${peers[@]}" --seconds "$1" >>"$results/stalls" &
+    interface=$(ip route get "${peers[0]}" | grep --only-matching --perl-regexp 'dev \K\S+')
+    "$(dirname "$0")/usage.py" "$directory" "$interface" --seconds "$1" >>"$results/usage" &
 }
 
 inject_faults() {
@@ -141,24 +160,24 @@ inject_faults() {
     fi
 }
 
-# The same schedule on every host. Cut the power of all hosts 100 to 180 s after its start.
+# The same schedule on every host. Cut the power of all hosts 110 to 190 s after its start.
 run_faults() {
     local start=$1
     sleep_until "$start"; run_load first 500 --duration 4s
     save_peers
     start_probe 200
-    sleep_until $((start + 8)); run_load rate-1000 1000 --duration 8s
-    sleep_until $((start + 20)); run_load rate-2000 2000 --duration 12s
-    sleep_until $((start + 40)); run_load control 500 --duration 22s --read-percent 30
-    inject_faults $((start + 65)) &
-    sleep_until $((start + 65)); run_load faults 500 --duration 22s --read-percent 30
-    sleep_until $((start + 90)); run_load power 2000 --duration 90s --save "$results/power.writes"
+    sleep_until $((start + 12)); run_load light 100 --duration 6s
+    sleep_until $((start + 22)); run_load saturated 0 --duration 8s
+    sleep_until $((start + 40)); run_load control 2000 --duration 22s
+    inject_faults $((start + 70)) &
+    sleep_until $((start + 70)); run_load faults 2000 --duration 22s
+    sleep_until $((start + 100)); run_load power 2000 --duration 90s --save "$results/power.writes"
 }
 
 # Every volume reads and writes as fast as it can, away from the blocks that are verified meanwhile.
 # The probe starts first, which opens the paths to the peers on a network that does so on demand.
 run_restart() {
-    start_probe 60
+    start_probe 400
     sleep_until "$1"
     start_node
     qvol bench --verify "$results/power.writes" --threads 1 --reconnect fast --json \
@@ -166,6 +185,39 @@ run_restart() {
     run_bench boot --offset 1GiB --depth 1 --read-percent 80 --duration 10s
     wait $!
     log_event "verified; $(grep VmHWM "/proc/$(<"$results/node.pid")/status")"
+}
+
+# Three copies of the image, then one on every host, then a burst of clones.
+run_clones() {
+    time_command publish image publish base/golden
+    time_command spread image publish base/golden --hosts all
+    time_command burst volume clone base/golden job --generate-name --count $CLONE_COUNT
+}
+
+# Every host makes a clone at the same instant, and compares all of it with the image.
+boot_clone() {
+    local name
+    write_image
+    sleep_until "$1"
+    time_command clone volume clone "base/golden:$2" boot --generate-name --near "$host"
+    name=$(grep --only-matching 'boot\.g-[0-9a-z]*' "$results/clone.txt")
+    qemu-img compare -f raw -F raw "$directory/image.raw" "nbd+unix:///$name?socket=$directory/nbd.sock" \
+        >"$results/compare.txt"
+    log_event "clone verified"
+}
+
+# One rack after another, under a load for which a lost connection is an error.
+upgrade_node() {
+    local start=$1 deadline=$(($1 + rack_count * RACK_UPGRADE_SECONDS + 8))
+    sleep_until "$start"
+    reconnect=never run_load upgrade 500 --duration "$((deadline - start))s" --read-percent 30 &
+    sleep_until $((start + 4 + host_index % rack_count * RACK_UPGRADE_SECONDS))
+    until time_command reload reload "$(<"$results/node.pid")" --binary "$2"; do
+        log_event "$(tr '\n' ' ' <"$results/reload.txt")"
+        ((EPOCHSECONDS < deadline)) || break
+        sleep 2
+    done
+    wait $!
 }
 
 (($# >= 3)) || print_usage
@@ -187,5 +239,8 @@ case $step in
     load) run_load "$@" ;;
     faults) run_faults "$@" ;;
     restart) run_restart "$@" ;;
+    clone) run_clones ;;
+    boot) boot_clone "$@" ;;
+    upgrade) upgrade_node "$@" ;;
     *) print_usage ;;
 esac

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Record this machine's own stalls, so that summarize.py can tell them from qvol's.
 
-Prints a JSON line for each late wake-up, slow disk write and slow or lost UDP echo. Each peer
-must run this too. Ends after --seconds.
+Prints a JSON line for each late wake-up, slow disk write and slow or lost UDP echo, and each
+kind's median every 2 s. Each peer must run this too. Ends after --seconds.
 """
 
 import argparse
@@ -10,30 +10,46 @@ import itertools
 import json
 import os
 import socket
+import statistics
 import struct
 import time
+from collections import defaultdict
 from pathlib import Path
 from threading import Thread
 
 INTERVAL_SECONDS = 0.02
 MIN_STALL_SECONDS = 0.03
 ECHO_TIMEOUT_SECONDS = 3
+MEDIAN_INTERVAL_SECONDS = 2
 # Whether the datagram is a reply, and its request's number.
 ECHO_FORMAT = struct.Struct("?Q")
 
+durations: dict[str, list[float]] = defaultdict(list)
 
-def report_stall(kind: str, start: float, peer: str | None = None) -> None:
+
+def print_record(record: dict[str, str | float | None]) -> None:
+    os.write(1, f"{json.dumps(record)}\n".encode())
+
+
+def report_medians() -> None:
+    record: dict[str, str | float | None] = {"time": round(time.time(), 1)}
+    for kind in list(durations):
+        record[kind] = round(statistics.median(durations.pop(kind)) * 1000, 2)
+    print_record(record)
+
+
+def record_duration(kind: str, start: float, peer: str | None = None) -> None:
     end = time.time()
+    durations[kind].append(end - start)
     if end - start >= MIN_STALL_SECONDS:
         start, end = round(start, 3), round(end, 3)
-        stall = {"kind": kind, "start": start, "end": end, "peer": peer}
-        os.write(1, f"{json.dumps(stall)}\n".encode())
+        print_record({"kind": kind, "start": start, "end": end, "peer": peer})
 
 
 def sleep_one_interval() -> None:
     due_time = time.time() + INTERVAL_SECONDS
     time.sleep(INTERVAL_SECONDS)
-    report_stall("scheduler", due_time)
+    record_duration("scheduler", due_time)
 
 
 def probe_disk(path: Path) -> None:
@@ -41,7 +57,7 @@ def probe_disk(path: Path) -> None:
     while True:
         start = time.time()
         os.pwrite(descriptor, bytes(4096), 0)
-        report_stall("disk", start)
+        record_duration("disk", start)
         sleep_one_interval()
 
 
@@ -60,7 +76,7 @@ class NetworkProbe:
             request = ECHO_FORMAT.pack(False, number)
             self.socket.sendto(request, (addresses[peer], self.port))
             if lost := self.pending.pop(number - expired_offset, None):
-                report_stall("loss", *lost)
+                record_duration("loss", *lost)
             sleep_one_interval()
 
     def receive_datagrams(self) -> None:
@@ -72,7 +88,7 @@ class NetworkProbe:
             if not is_reply:
                 self.socket.sendto(ECHO_FORMAT.pack(True, number), address)
             elif request := self.pending.pop(number, None):
-                report_stall("network", *request)
+                record_duration("network", *request)
 
 
 def main() -> None:
@@ -86,7 +102,9 @@ def main() -> None:
     Thread(target=probe_disk, args=[arguments.directory / "probe"], daemon=True).start()
     Thread(target=network.receive_datagrams, daemon=True).start()
     Thread(target=network.send_requests, args=[arguments.peers], daemon=True).start()
-    time.sleep(arguments.seconds)
+    for _ in range(round(arguments.seconds / MEDIAN_INTERVAL_SECONDS)):
+        time.sleep(MEDIAN_INTERVAL_SECONDS)
+        report_medians()
 
 
 if __name__ == "__main__":

@@ -20,7 +20,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 from threading import Timer
 
@@ -44,7 +44,7 @@ from hosts import (
 from machines import connect_machines
 from neighbours import NEIGHBOURS, Neighbour, Trial
 from processes import BenchmarkError, run_main, wait_for_idle
-from summarize import Report
+from results import Report
 
 LIGHT_GUESTS_PER_HOST = 2
 LIGHT_WRITES_PER_SECOND = 100
@@ -93,7 +93,7 @@ def parse_arguments() -> argparse.Namespace:
         default=Path("target/isolation"),
         help="for results.md, results.json and the nodes' logs (default: %(default)s)",
     )
-    add("--nodes", type=int, default=REPLICA_COUNT, help="on one machine (default: 3)")
+    add("--nodes", type=int, default=4, help="on one machine (default: 4)")
     add("--hosts", nargs="+", metavar="ADDRESS", help="the separate machines")
     add("--index", type=int, help="of this machine in --hosts, from 0")
     add("--port", type=int, default=7500, help="the first of six (default: 7500)")
@@ -102,6 +102,8 @@ def parse_arguments() -> argparse.Namespace:
         arguments.nodes if not arguments.hosts else len(arguments.hosts)
     ) < REPLICA_COUNT:
         parser.error(f"a cluster needs at least {REPLICA_COUNT} hosts")
+    if "rebuild" in arguments.rows and len(list_hosts(arguments)) == REPLICA_COUNT:
+        parser.error(f"the row `rebuild` needs {REPLICA_COUNT + 1} hosts")
     if arguments.index not in (
         range(len(arguments.hosts)) if arguments.hosts else [None]
     ):
@@ -136,7 +138,10 @@ def measure_row(
     arguments: argparse.Namespace,
 ) -> Figures:
     machines, last_host = fleet.machines, fleet.hosts[-1]
-    guest_hosts = fleet.hosts[:-1] if fault or neighbour.restarts_host else fleet.hosts
+    guest_hosts = fleet.hosts[:-1] if fault or neighbour.stops_host else fleet.hosts
+    if neighbour.doubles_cluster:
+        fleet.drain_second_half()
+        guest_hosts = fleet.hosts[: -len(fleet.spare_hosts)]
     trial = Trial(fleet, guest_hosts, arguments.seconds, arguments.discard_mib)
     light = trial.create_volumes("light", LIGHT_GUESTS_PER_HOST * len(fleet.hosts))
     trial.fill_volumes(light, LIGHT_SPAN_MIB)
@@ -148,7 +153,7 @@ def measure_row(
 
     run_neighbours = neighbour.prepare(trial)
     wait_for_idle(list(fleet.node_pids.values()))
-    if not neighbour.restarts_host:
+    if not neighbour.stops_host:
         fleet.wait_until_healthy()
     start_metrics = {host: fleet.read_metrics(host) for host in fleet.node_pids}
     if fault and not neighbour.needs_store:
@@ -169,7 +174,7 @@ def measure_row(
             timer.start()
         start_time = time.monotonic()
         run_neighbours()
-        if not neighbour.restarts_host:
+        if not neighbour.stops_host:
             time.sleep(max(0, start_time + arguments.seconds - time.monotonic()))
         machines.gather()
         seconds = time.monotonic() - start_time
@@ -191,7 +196,7 @@ def measure_row(
     figures = compute_figures(list(records.values()), neighbour.work_counter)
     if neighbour.work_counter and not figures.heavy_mib_per_second:
         raise BenchmarkError(f"{neighbour.work_counter} did not rise")
-    return figures
+    return replace(figures, p99_limit=neighbour.p99_limit)
 
 
 def run_row(
@@ -202,6 +207,11 @@ def run_row(
     log_directory: Path,
     arguments: argparse.Namespace,
 ) -> Figures:
+    neighbour, settings = NEIGHBOURS[row[0]], arguments.set
+    if neighbour.doubles_cluster:
+        hosts = hosts if arguments.hosts else list_loopback_hosts(2 * len(hosts))
+        # The rebalancer acts on differences in fill.
+        settings = [*settings, "capacity=2GiB"]
     other_count = sum(not host.is_local for host in hosts)
     with ExitStack() as cleanup:
         enter = cleanup.enter_context
@@ -215,8 +225,8 @@ def run_row(
         first_address = (hosts[0].address, arguments.port)
         machines = enter(connect_machines(listener, first_address, other_count))
         fleet = Fleet(binary, hosts, arguments.port, machines, directory, processes)
-        fleet.start(data_directory, arguments.set)
-        return measure_row(fleet, NEIGHBOURS[row[0]], FAULTS[row[1]], arguments)
+        fleet.start(data_directory, settings)
+        return measure_row(fleet, neighbour, FAULTS[row[1]], arguments)
 
 
 def save_logs(source_directory: Path, log_directory: Path) -> None:
@@ -242,11 +252,12 @@ def main() -> int:
         arguments.rows, arguments.faults, range(arguments.rounds), arguments.qvol
     ):
         neighbour, start_time = NEIGHBOURS[name], time.monotonic()
-        if neighbour.restarts_host and fault != "none":
+        changes_hosts = neighbour.stops_host or neighbour.doubles_cluster
+        if changes_hosts and fault != "none":
             continue
         title = neighbour.title + ("" if fault == "none" else f", {fault}")
         title += f" ({binary.name})" if len(arguments.qvol) > 1 else ""
-        has_failed_host = fault != "none" or neighbour.restarts_host
+        has_failed_host = fault != "none" or changes_hosts
         log_directory = output_directory / f"{len(results) + 1}-{name}"
         try:
             figures = run_row(

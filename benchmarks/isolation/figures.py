@@ -5,10 +5,12 @@ from statistics import mean
 from typing import Any
 
 from processes import MIB
-from summarize import Report
+from results import Report
 from tables import format_number, format_table
 
 MAX_WAIT_MS = 100
+#: A factor for the quiet p99, and milliseconds to add.
+P99_LIMIT, BUSY_CORES_P99_LIMIT = (2, 2), (1.5, 0.5)
 MAX_SHARE_DEVIATION = 0.2
 MAX_MEMORY_MIB = 1024
 #: Load alone must cause none of these.
@@ -37,10 +39,12 @@ class Figures:
     #: In the order of EVENT_COUNTERS.
     event_counts: list[int]
     peak_mib: dict[str, float]
+    p99_limit: tuple[float, float] = P99_LIMIT
 
     def list_missed_targets(self, has_failed_host: bool) -> list[str]:
+        factor, margin_ms = self.p99_limit
         outcomes = {
-            "p99": self.p99_ms <= 2 * self.quiet_p99_ms + 2,
+            "p99": self.p99_ms <= factor * self.quiet_p99_ms + margin_ms,
             "wait": self.longest_wait_ms < MAX_WAIT_MS,
             "shares": all(abs(one - 1) <= MAX_SHARE_DEVIATION for one in self.shares),
             "events": has_failed_host or not any(self.event_counts),

@@ -72,6 +72,8 @@ class Fleet:
         self.binary, self.hosts, self.port = binary, hosts, port
         self.machines, self.directory, self.cleanup = machines, directory, cleanup
         self.local_hosts = [host for host in hosts if host.is_local]
+        #: Empty and draining, until the row adds them. They are the last of `hosts`.
+        self.spare_hosts: list[Host] = []
         #: Runs `bench` on any machine, and other commands on the first.
         self.cli = Cluster(directory, (binary,))
         self.node_pids: dict[Host, int] = {}
@@ -175,14 +177,23 @@ class Fleet:
 
     def wait_until_healthy(self) -> None:
         self.machines.gather()
-        if self.machines.is_first:
+        # `is_healthy` allows no draining host. No host has failed in a row with spares.
+        if self.machines.is_first and not self.spare_hosts:
             wait_until("every volume is healthy", self.cli.is_healthy)
         self.machines.gather()
+
+    def drain_second_half(self) -> None:
+        self.spare_hosts = self.hosts[len(self.hosts) // 2 :]
+        for host in self.spare_hosts if self.machines.is_first else []:
+            self.cli.run("host", "drain", host.name)
 
     def create_volumes(
         self, prefix: str, count: int, size: str, guest_hosts: list[Host]
     ) -> list[Volume]:
-        """Put each volume's replicas on its guest's host and the next two."""
+        """Put each volume's replicas on its guest's host and the next two.
+
+        Beside spare hosts the cluster places them, because the rebalancer leaves pinned ones.
+        """
         volumes = [
             Volume(f"{prefix}{index}", guest_hosts[index % len(guest_hosts)])
             for index in range(count)
@@ -191,9 +202,8 @@ class Fleet:
         def create_volume(volume: Volume) -> None:
             hosts = (2 * self.hosts)[self.hosts.index(volume.host) :][:REPLICA_COUNT]
             nodes = ",".join(host.name for host in hosts)
-            self.cli.run(
-                "volume", "create", volume.name, "--size", size, "--nodes", nodes
-            )
+            options = () if self.spare_hosts else ("--nodes", nodes)
+            self.cli.run("volume", "create", volume.name, "--size", size, *options)
 
         if self.machines.is_first:
             with ThreadPoolExecutor(8) as executor:

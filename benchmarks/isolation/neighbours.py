@@ -1,5 +1,6 @@
 """What the other volumes do while the light guests are measured."""
 
+import os
 import signal
 import socket
 import struct
@@ -11,15 +12,20 @@ from contextlib import ExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from cgroups import DEFAULT_WEIGHT, run_in_cgroup
+from figures import BUSY_CORES_P99_LIMIT, P99_LIMIT
 from hosts import Fleet, Host, Volume
-from processes import MIB, BenchmarkError, run_command
-from summarize import Report
+from processes import MIB, BenchmarkError, run_command, run_server, wait_until
+from results import Report
 
 HEAVY_VOLUMES_PER_HOST = 4
 SPAN_MIB = 64
 MAX_REQUEST_BYTES = 32 * MIB
 #: Above the longest stall of any version, so that a stall is a figure and no failure.
 BENCH_TIMEOUT = "--timeout=150s"
+#: `CPUWeight` of packaging/qvol.service.
+NODE_CPU_WEIGHT = 10_000
+CHURN_CLIENT_COUNT = 8
 
 
 @dataclass
@@ -206,6 +212,90 @@ def prepare_deletes(trial: Trial) -> Activity:
     return delete_volumes
 
 
+def prepare_snapshot_deletes(trial: Trial) -> Activity:
+    """Each deletion merges a layer of scattered blocks, or frees the whole fill."""
+    volumes, fleet = trial.create_heavy_volumes(), trial.fleet
+    own_volumes = volumes if fleet.machines.is_first else []
+    snapshots = ("filled", "scattered")
+    rate = 1000 * max(1, len(fleet.list_local_uris(volumes)))
+    load = (f"--span={SPAN_MIB}MiB", "--block-skew=0", f"--rate={rate}")
+
+    def run_for_volumes(verb: str, snapshot: str) -> None:
+        for volume in own_volumes:
+            fleet.cli.run("snapshot", verb, volume.name, snapshot)
+
+    trial.fill_volumes(volumes, SPAN_MIB)
+    for snapshot in snapshots:
+        fleet.machines.gather()
+        run_for_volumes("create", snapshot)
+        fleet.machines.gather()
+        if snapshot == "filled":
+            trial.run_bench(volumes, *load, "--duration=2s")
+    trial.fill_volumes(volumes, SPAN_MIB, is_verified=True)
+
+    def delete_snapshots() -> None:
+        for snapshot in snapshots:
+            run_for_volumes("delete", snapshot)
+
+    return delete_snapshots
+
+
+def prepare_churn(trial: Trial) -> Activity:
+    """Each client clones an image, writes and verifies 1 MiB, and deletes the clone."""
+    fleet, host = trial.fleet, trial.guest_hosts[0]
+    [base] = trial.create_volumes("base", 1)
+    trial.fill_volumes([base], SPAN_MIB)
+    if not fleet.machines.is_first:
+        return lambda: None
+    fleet.cli.run("snapshot", "create", base.name, "golden")
+    fleet.cli.run("image", "publish", f"{base.name}/golden", "--hosts", "all")
+
+    def run_jobs(end_time: float) -> None:
+        while time.monotonic() < end_time:
+            clone = ("clone", f"{base.name}/golden", "job", "--generate-name")
+            name = fleet.cli.run("volume", *clone).split()[0]
+            commands = ("--cmd=write -P 7 0 1M", "--cmd=read -P 7 0 1M")
+            uri = fleet.get_uri(Volume(name, host))
+            run_command("qemu-io", "--format=raw", *commands, uri)
+            fleet.cli.run("volume", "delete", name, "--force")
+
+    def run_clients() -> None:
+        end_times = [time.monotonic() + trial.seconds] * CHURN_CLIENT_COUNT
+        with ThreadPoolExecutor(CHURN_CLIENT_COUNT) as executor:
+            list(executor.map(run_jobs, end_times))
+
+    return run_clients
+
+
+def prepare_busy_cores(trial: Trial, vm_weight: int | None) -> Activity:
+    """The loops' cgroup stands for `machine.slice`, and the nodes' for their unit."""
+    fleet = trial.fleet
+    loop = ("sh", "-c", "while :; do :; done")
+    pids = [
+        fleet.cleanup.enter_context(run_server(fleet.directory / "loops.log", *loop))
+        for _ in os.sched_getaffinity(0)
+    ]
+    fleet.cleanup.enter_context(run_in_cgroup("vms", pids, vm_weight))
+    node_pids = fleet.node_pids.values()
+    fleet.cleanup.enter_context(run_in_cgroup("nodes", node_pids, NODE_CPU_WEIGHT))
+    return lambda: None
+
+
+def prepare_rebuild(trial: Trial) -> Activity:
+    volumes, fleet = trial.create_heavy_volumes(), trial.fleet
+    trial.fill_volumes(volumes, 2 * SPAN_MIB, is_verified=True)
+    fleet.machines.gather()
+    lost_host = fleet.hosts[-1]
+    if lost_host.is_local:
+        fleet.signal_node(lost_host, signal.SIGKILL)
+
+    def drain_host() -> None:
+        if fleet.machines.is_first:
+            fleet.cli.run("host", "drain", lost_host.name)
+
+    return drain_host
+
+
 def prepare_resync(trial: Trial) -> Activity:
     volumes, fleet = trial.create_heavy_volumes(), trial.fleet
     stale_host = fleet.hosts[-1]
@@ -220,6 +310,42 @@ def prepare_resync(trial: Trial) -> Activity:
         fleet.wait_until_healthy()
 
     return resync_host
+
+
+def prepare_doubling(trial: Trial) -> Activity:
+    """The spare hosts join, and replicas move there under 2,000 writes a second."""
+    fleet = trial.fleet
+    volumes = trial.create_volumes(
+        "heavy", HEAVY_VOLUMES_PER_HOST * len(trial.guest_hosts)
+    )
+    trial.fill_volumes(volumes, SPAN_MIB)
+
+    def is_balanced() -> bool:
+        report = fleet.cli.get_report("rebalance", "status")
+        return not report["planned"] and not report["running"]
+
+    def add_hosts() -> None:
+        stop_path = fleet.directory / "writers.stop"
+        load = (
+            f"--span={SPAN_MIB}MiB",
+            "--rate=2000",
+            "--duration=1h",
+            "--stop-file",
+            stop_path,
+        )
+        with ThreadPoolExecutor() as executor:
+            writes = executor.submit(trial.run_bench, volumes, *load, is_verified=True)
+            try:
+                if fleet.machines.is_first:
+                    for host in fleet.spare_hosts:
+                        fleet.cli.run("host", "drain", host.name, "--cancel")
+                    wait_until("the moves have ended", is_balanced)
+                fleet.machines.gather()
+            finally:
+                stop_path.touch()
+            trial.reports += writes.result()
+
+    return add_hosts
 
 
 def prepare_scrub(trial: Trial) -> Activity:
@@ -301,9 +427,12 @@ class Neighbour:
     prepare: Callable[[Trial], Activity]
     #: A counter of bytes that must rise, and gives the throughput, if no guest's does.
     work_counter: str | None = None
-    #: Whether it stops the last host itself, and ends when that host has caught up.
-    restarts_host: bool = False
+    #: Whether it stops the last host itself, and ends when the volumes are redundant.
+    stops_host: bool = False
     needs_store: bool = False
+    p99_limit: tuple[float, float] = P99_LIMIT
+    #: Whether half of the hosts start as spares. On one machine, those are added to --nodes.
+    doubles_cluster: bool = False
 
 
 NEIGHBOURS = {
@@ -333,7 +462,34 @@ NEIGHBOURS = {
     ),
     "deletes": Neighbour("Deletes", prepare_deletes, needs_store=True),
     "resync": Neighbour(
-        "A resync", prepare_resync, "qvol_resync_sent_bytes_total", restarts_host=True
+        "A resync", prepare_resync, "qvol_resync_sent_bytes_total", stops_host=True
+    ),
+    "rebuild": Neighbour(
+        "A lost host's rebuild",
+        prepare_rebuild,
+        "qvol_resync_sent_bytes_total",
+        stops_host=True,
+    ),
+    "snapshot-deletes": Neighbour("Snapshots' deletion", prepare_snapshot_deletes),
+    "churn": Neighbour(
+        "Clones and deletes", prepare_churn, 'qvol_nbd_bytes_total{operation="read"}'
+    ),
+    "busy-cores": Neighbour(
+        "Busy cores",
+        lambda trial: prepare_busy_cores(trial, DEFAULT_WEIGHT),
+        p99_limit=BUSY_CORES_P99_LIMIT,
+    ),
+    "busy-cores-idle": Neighbour(
+        "Busy cores, `CPUWeight=idle`",
+        lambda trial: prepare_busy_cores(trial, None),
+        p99_limit=BUSY_CORES_P99_LIMIT,
+    ),
+    "doubling": Neighbour(
+        "Rebalancing onto twice the hosts",
+        prepare_doubling,
+        "qvol_resync_sent_bytes_total",
+        needs_store=True,
+        doubles_cluster=True,
     ),
     "scrub": Neighbour("Scrubs", prepare_scrub, "qvol_scrubbed_bytes_total"),
     "unread-replies": Neighbour(

@@ -23,7 +23,7 @@ from typing import Any
 
 from common import Cluster, build_parser, parse_metrics, run_scenario
 from processes import MIB, BenchmarkError, fetch_url, wait_until
-from summarize import Report
+from results import Report
 
 CLIENT_COUNT = 8
 BYSTANDER_RATE = 500

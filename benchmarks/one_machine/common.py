@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from processes import BenchmarkError, run_command
-from summarize import Report
+from results import Report
 
 
 @dataclass(frozen=True)

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from common import Cluster, build_parser, parse_metrics, read_start_time, run_scenario
 from processes import run_command, run_server, wait_until
-from summarize import Report, format_distribution
+from results import Report, format_distribution
 
 SOURCES = [f"source{number}" for number in range(1, 5)]
 STALE_HOSTS = [f"stale{number}" for number in range(1, 7)]

@@ -29,7 +29,7 @@ from common import (
     run_scenario,
 )
 from processes import BenchmarkError, read_cpu_seconds, run_server, wait_until
-from summarize import Report, format_distribution
+from results import Report, format_distribution
 
 HOSTS_PER_RACK = 30
 MIN_RACK_COUNT = 5

@@ -8,7 +8,7 @@
 
 **Fix.** A merged patch of only zeroes stays a patch, and gets the space check of its parts. If it needs an entry, the controller builds the same one as before, without a read.
 
-**Limit.** A discard that merges with a concurrent write of data to the same block shares that write's ENOSPC.
-That is open: the expected failure `redundant_discards.discard_merges_with_refused_write`. 38 and 39 of 40 discards failed in two runs.
+**A second case.** A discard that merged with a concurrent write of data to the same block shared that write's ENOSPC: 38 and 39 of 40 discards in two runs.
+Now the two merge only if the result is the discard. The test is `redundant_discards.discard_merges_with_refused_write`.
 
 **Tests.** `redundant_discards.adjacent_discards_of_holes` and `merged_patches_of_zeroes_stay_zeroing` fail without the fix.

@@ -15,5 +15,5 @@ for a drain that the store had lost.
 
 **Cost.** One more call to the host for each cancellation.
 
-**Still open.** The drain returns if the store is lost while every node that has saved the cancellation is down: the expected failure
+**A limit.** The drain resumes if the store is lost while every node that has saved the cancellation is down, until one returns:
 `cancelled_drains.store_loss_without_witness_of_cancel`. The running nodes then have the same state and inputs as after the loss of a dead host's current drain, which they must resume.

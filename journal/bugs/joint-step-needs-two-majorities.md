@@ -1,4 +1,4 @@
-# Two failures within the joint step block a majority of the old voters (open)
+# Two failures within the joint step block a majority of the old voters (a limit)
 
 **Found by** the design of membership changes. An independent model-run test showed it on real processes, and argued that it has no fix. This is a second reading of that argument.
 
@@ -17,4 +17,4 @@ So there is a state in which one of them has lost its authority while it is stil
 
 The argument holds. Every *single* failure is survived throughout, and the controller enters the step only when it can leave it at once, so it lasts a few milliseconds.
 
-**Test.** The regression case `stalls.crash_in_joint_step`, expected to fail.
+**Test.** The regression case `stalls.crash_in_joint_step` asserts the wait, and that it ends when D returns.

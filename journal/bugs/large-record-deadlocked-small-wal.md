@@ -16,5 +16,5 @@ the checkpoint of its own generation would have freed space.
 **It returned** when each fence got two more fields, 37 bytes of JSON: the regression case blocked at 994 to 1,019 fences, in 3 of 3 runs. A stored fence now leaves out its default values.
 The client's `last_process` then made it block at 844, and is left out too.
 
-**Open.** A record of over half the WAL still blocks it: the expected failure `resources::record_of_over_half_the_wal_does_not_block_it`. By reading, fences of `NAME:VOLUME_ID@ID` clients hold
-a process too, so about 850 of them reach that with a `wal_size` of 1MiB.
+**The remainder.** A record of over half the WAL still blocked it. With at most 512 fences, that took full lists of every kind of client and a WAL of 1 MiB.
+A node now gives each disk at least 2 MiB. `resources::largest_record_does_not_block_the_smallest_wal_of_a_node` stores the worst case.

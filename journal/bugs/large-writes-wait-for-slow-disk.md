@@ -35,3 +35,6 @@ The audit's untraced wait of 11.2 s, when all volumes slowed fivefold, was not r
 the longest wait is 6.2 s (`a_fivefold_slowdown_of_all_disks_delays_no_write_by_10_s`).
 
 **In the mapped layout,** the simulator's scenario of 45 volumes at depth 16 with a WAL of 16 MiB passes. The other rows were not measured again.
+
+**In 0.3.0,** the large writers of `all_writers` wait 3.4 s, and the case is an ordinary one. Depth 128 remains: 5,760 queued writes take a disk of 100 operations a second
+over 10 s unless it completes six with each operation. `docs/guarantees.md` states that limit.

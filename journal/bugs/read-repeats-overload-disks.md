@@ -9,5 +9,7 @@
   In one run of the original script, the guests kept 185 reads a second and waited at most 23.2 s.
 - **Left.** Under such an overload most reads are still hedged to all three members, so a wait is about three times the backlog. A message that cancels the other copies
   should remove that. It was not tried.
+- **Open again in 0.3.0.** The case measured 28.3 s at 011c162, 26.1 and 28.6 s at a04c0c15, and 34.1 s in a CI run of cc619890. Its limit is 30 s, so it is an expected failure.
+  When the wait grew from 23 s was not bisected.
 - **Tried and dropped.** Counting a read's wait from its member's last answer to an earlier late read gave 17.7 s in the simulator and 21.5 s in the script.
 - **Cost.** Two more map entries for each read in a shard.

@@ -8,6 +8,6 @@ kept. 63c5d30 dropped it, which could drop an only copy.
 
 **Done.** Status and the drain stated the rollback as a fact, and now say "may". The runbook has an exit that keeps the live volume.
 
-**Not done.** More archives only move the limit, and each enlarges the config. No bounded config can answer for every absent host.
+**Narrowed.** The config now keeps eight archives. More only move the limit, and each enlarges the config. No bounded config can answer for every absent host.
 
-**Test.** `drains.replaced_host_returns_after_two_more_replacements`, expected to fail.
+**Test.** `drains.replaced_host_returns_after_more_replacements` passes with two more replacements, and is expected to fail with eight.

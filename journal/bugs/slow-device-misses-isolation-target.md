@@ -12,3 +12,6 @@ On a device of 1 GiB/s with commits of 0.2 ms, the p99 is 2.7 to 3.24 ms beside 
 
 **Later.** [A frontend's first messages](restarted-frontend-is-unreachable.md) shifted the simulator's random draws. Seed 0 had missed the target with short commits, and now none of 88 did.
 That is no fix. The test on short commits is now an ordinary one, with the same seeds and limit, and another shift can make it fail again.
+
+**Narrowed.** Beside a light guest, staged writes now merge only within the device's window. On 300 MiB/s the p99 fell from 5.9 to 4.0 ms, and the heavy guests' rate from 263 to 250 MiB/s.
+With short commits on 1 GiB/s it is 2.3 to 2.5 ms. The rest is two entries of 256 KiB in flight, 0.9 ms each. Starting from the smallest window gave 3.9 ms, and was not kept.

@@ -1,4 +1,4 @@
-# An unanswered delete keeps the replicas if two voters are then in doubt (open)
+# An unanswered delete keeps the replicas if two voters are then in doubt (intended)
 
 **Found by** the simulator, with seed 21129831.
 
@@ -9,4 +9,4 @@
 **No fix is safe.** The intact voter has the same state if it alone stored the deletion, and a later controller dropped that and took writes. The other two may have lost exactly that.
 So only an operator can decide, with `declare-exact` or `volume delete --without-majority`.
 
-**Test.** The expected failure `a_delete_that_all_voters_have_stored_ends_although_two_are_then_in_doubt`, in the simulator.
+**Test.** `an_undecided_delete_keeps_the_replicas_until_two_voters_in_doubt_are_declared_exact`, in the simulator.

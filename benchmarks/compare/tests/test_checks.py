@@ -15,6 +15,8 @@ from real_size import (
     TRACED_SIZES,
     Turn,
     list_thin_volumes,
+    replay_requests,
+    run_clone_requests,
     run_life_cycle,
     run_timed_requests,
 )
@@ -165,6 +167,24 @@ class ThinTest(unittest.TestCase):
         self.assertAlmostEqual(4 * TRACED_SIZES[4] / total_kib, 0.01, places=3)
 
 
+class CloneTest(unittest.TestCase):
+    def test_a_lost_write_over_the_images_data_fails(self):
+        volumes = list_thin_volumes(1)[:2]
+        system = Qvol("qvol", Path(os.environ["QVOL"]), 3, [f"wal_size={WAL_MIB}MiB"])
+        start_system(self.enterContext(ExitStack()), system, volumes)
+
+        def drop_write(system, direction, requests, options):
+            if direction == "write" and len(requests) > 1:
+                requests = {volume: one[1:] for volume, one in requests.items()}
+            return replay_requests(system, direction, requests, options)
+
+        with (
+            mock.patch("real_size.replay_requests", drop_write),
+            self.assertRaisesRegex(BenchmarkError, "xxhash: verify failed"),
+        ):
+            run_clone_requests(Turn(system, volumes, 1, seconds=1))
+
+
 class ReportTest(unittest.TestCase):
     def test_only_a_growing_backlog_is_not_flat(self):
         for applied_share, is_flat in (1, True), (0.9, False):
@@ -184,7 +204,7 @@ class ReportTest(unittest.TestCase):
             ("slow", "peer", 4000, 0),
             ("fast", "peer", 1000, 0),
             ("nbdkit", "reference", 400, 0),
-            ("qvol", "qvol", 600, 0),
+            ("qvol", "qvol", 700, 0),
             ("qvol", "qvol", 100, 1),
         ]:
             figures = {"period_us": period_us, "resynced_mib": resynced_mib}
@@ -193,7 +213,7 @@ class ReportTest(unittest.TestCase):
             results.merge(Results([], {name: "1"}, {name: role}, [], [run]))
         report = format_report(results)
         self.assertIn(
-            "| Latency at depth 1 | 0.60x fast | at most 0.4x | **no** |", report
+            "| Latency at depth 1 | 0.70x fast | at most 0.6x | **no** |", report
         )
         self.assertIn("LEFT OUT: qvol", report)
         with self.assertRaisesRegex(BenchmarkError, "cannot merge"):

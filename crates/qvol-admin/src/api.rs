@@ -21,8 +21,13 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    commands::CommandTarget, maintenance::find_host, service::Service,
-    surveyed_volume::SurveyedVolume, tenant_access::Scope, *,
+    commands::CommandTarget,
+    maintenance::find_host,
+    name_mask::{IsAnonymous, NameMask},
+    service::Service,
+    surveyed_volume::SurveyedVolume,
+    tenant_access::Scope,
+    *,
 };
 
 /// Long enough for a takeover, after which the new controller answers.
@@ -257,23 +262,30 @@ impl Service {
         })
     }
 
-    async fn build_status(&self, scope: Scope) -> ApiResult<StatusReport> {
+    async fn build_status(&self, scope: Scope, is_anonymous: bool) -> ApiResult<StatusReport> {
         let survey = self.cluster.survey_visible(scope).await?;
         let node = survey.get_name(self.cluster.node.get_node_id());
-        let status = diagnosis::build_status(
+        let mut status = diagnosis::build_status(
             &survey,
             node,
             self.catalog.get_health().into(),
             &self.credentials.list_expiries(),
             &self.seeds,
         );
+        if is_anonymous {
+            NameMask::new(&survey.catalog, survey.answers.values()).mask_status(&mut status);
+        }
         Ok(if scope.0.is_some() { tenant_access::restrict_status(status, &survey) } else { status })
     }
 }
 
 /// This node's metrics, in the OpenMetrics text format. Also on the read-only listener.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, description = "Success", body = String)))]
-async fn get_metrics(State(service): Shared, Scope(tenant): Scope) -> impl IntoResponse {
+async fn get_metrics(
+    State(service): Shared,
+    Scope(tenant): Scope,
+    IsAnonymous(is_anonymous): IsAnonymous,
+) -> impl IntoResponse {
     let cluster = &service.cluster;
     let (host, catalog) =
         tokio::join!(cluster.get_host_status(cluster.node.get_node_id()), cluster.get_catalog());
@@ -284,6 +296,7 @@ async fn get_metrics(State(service): Shared, Scope(tenant): Scope) -> impl IntoR
     };
     let scrape = metrics::Scrape {
         tenant,
+        mask: if is_anonymous { NameMask::new(&catalog, host.iter()) } else { NameMask::default() },
         host,
         catalog,
         volumes_without_voters,
@@ -298,11 +311,16 @@ async fn get_metrics(State(service): Shared, Scope(tenant): Scope) -> impl IntoR
 
 /// Like `/v1/status`, but up to a few seconds old. Also on the read-only listener.
 #[utoipa::path(get, path = "/v1/status/recent", responses((status = OK, description = "Success", body = StatusReport)))]
-async fn get_recent_status(State(service): Shared, scope: Scope) -> JsonResult<Arc<StatusReport>> {
+async fn get_recent_status(
+    State(service): Shared,
+    scope: Scope,
+    IsAnonymous(is_anonymous): IsAnonymous,
+) -> JsonResult<Arc<StatusReport>> {
+    let status = service.build_status(scope, is_anonymous);
     if scope.0.is_some() {
-        return Ok(Json(service.build_status(scope).await?.into()));
+        return Ok(Json(status.await?.into()));
     }
-    service.status_cache.get_or_build(service.build_status(scope)).await.map(Json)
+    service.status_caches[usize::from(is_anonymous)].get_or_build(status).await.map(Json)
 }
 
 /// The recent latency of this node's NBD clients, oldest first. Also on the read-only listener.
@@ -334,7 +352,7 @@ async fn get_certificates(State(service): Shared) -> Json<CertificateReport> {
 /// The store, hosts, volumes by state, resyncs, and what needs attention.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "Success", body = StatusReport)))]
 async fn get_status(State(service): Shared, scope: Scope) -> JsonResult<StatusReport> {
-    service.build_status(scope).await.map(Json)
+    service.build_status(scope, false).await.map(Json)
 }
 
 /// All volumes, by name.
@@ -361,13 +379,13 @@ async fn get_volume(
     State(service): Shared,
     Selected(selector): Selected,
 ) -> JsonResult<VolumeReport> {
-    let volume = match selector.id {
-        Some(_) => service.cluster.select_volume(&selector).await?.1,
+    let (survey, volume) = match selector.id {
+        Some(_) => service.cluster.select_volume(&selector).await?,
         None => {
-            service.cluster.find_volume(&selector.name, crate::cluster::Coverage::AllHosts).await?.1
+            service.cluster.find_volume(&selector.name, crate::cluster::Coverage::AllHosts).await?
         }
     };
-    Ok(Json(volume.into_detailed_report()))
+    Ok(Json(service.cluster.add_client_names(survey, volume).await.into_detailed_report()))
 }
 
 /// Reads the volume's version, and then deletes the volume and its data.

@@ -23,13 +23,13 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     net::TcpStream,
     runtime::Runtime,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{api::WIRE_VERSION_HEADER, commands::CommandTarget, *};
 
-/// The number of addresses being tried doubles after each such interval without an answer.
+/// The number of addresses being tried doubles after each such interval without an answer, or once all have failed.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(80);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -486,15 +486,23 @@ impl Client {
 
     async fn connect_to_any(&self) -> ApiResult<(&str, Connection)> {
         let first_index = self.preferred_index.load(Ordering::Relaxed);
-        let mut attempts: FuturesUnordered<_> = (0..self.addresses.len())
-            .map(|rank| async move {
-                let index = (first_index + rank) % self.addresses.len();
-                sleep(ATTEMPT_INTERVAL * (rank + 1).ilog2()).await;
+        let count = self.addresses.len();
+        let mut unstarted =
+            (0..count).map(|rank| (first_index + rank) % count).map(|index| async move {
                 (index, limit_time(CONNECT_TIMEOUT, self.connect(&self.addresses[index])).await)
-            })
-            .collect();
-        let mut failures = Vec::new();
-        while let Some((index, result)) = attempts.next().await {
+            });
+        let (mut attempts, mut failures) = (FuturesUnordered::new(), Vec::new());
+        let mut next_start_time = Instant::now();
+        while failures.len() < count {
+            if attempts.is_empty() || Instant::now() >= next_start_time {
+                let started_count = attempts.len() + failures.len();
+                attempts.extend(unstarted.by_ref().take(started_count + 1));
+                next_start_time = Instant::now() + ATTEMPT_INTERVAL;
+            }
+            let Ok(Some((index, result))) = timeout_at(next_start_time, attempts.next()).await
+            else {
+                continue;
+            };
             match result {
                 Ok(connection) => {
                     self.preferred_index.store(index, Ordering::Relaxed);

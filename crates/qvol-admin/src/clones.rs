@@ -7,17 +7,20 @@ use std::{
 };
 
 use axum::{Json, extract::State};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use qvol_core::{
-    Call, HostCall, ImageId, NodeId, PublishProgress, PublishRequest, REPLICA_COUNT, Reply,
-    SnapshotSelector, VolumeSelector,
+    Call, HostCall, Image, ImageCall, ImageId, NodeId, PublishProgress, PublishRequest,
+    REPLICA_COUNT, Reply, SnapshotSelector, VolumeSelector,
 };
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     api::{Body, IdQuery, JsonResult, Name, Selected, Shared},
+    cluster::STATUS_TIMEOUT,
+    host_samples::sample_hosts,
     service::Service,
     snapshots::{SelectedSnapshot, SnapshotParameter},
     tenant_access::Scope,
@@ -29,6 +32,8 @@ const REPLICAS_PER_HOLDER: usize = 32;
 /// Beyond so many, new clones wait for them.
 const MAX_REPLICAS_PER_HOLDER: usize = 128;
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(3600);
+/// How long further sampled hosts have to answer, once enough holders have.
+const SAMPLE_GRACE: Duration = Duration::from_millis(20);
 const NEAR_HOST_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -137,23 +142,78 @@ impl Service {
         Ok(nodes)
     }
 
+    /// Returns the image's holders among `sample`, if they include `nodes` and can take more clones.
+    /// Otherwise the image may need more holders, which takes a publication.
+    async fn find_sampled_holders(
+        &self,
+        source: &PublishRequest,
+        nodes: &[String],
+        sample: &[NodeId],
+    ) -> Option<PublishProgress> {
+        let find_image = async |&node: &NodeId| {
+            let call = Call::Host(node, HostCall::Image(ImageCall::Find(source.origin.get_id())));
+            match self.cluster.call(call, STATUS_TIMEOUT).await {
+                Ok(Reply::Images(report)) if !report.admitting_slots.is_empty() => {
+                    Some((node, report))
+                }
+                _ => None,
+            }
+        };
+        let mut reports = FuturesUnordered::from_iter(sample.iter().map(find_image));
+        let (mut progress, mut contents, mut lacking_count) =
+            (PublishProgress::default(), Vec::new(), 0);
+        let has_enough = |progress: &PublishProgress| {
+            let is_holder =
+                |name: &String| progress.holders.iter().any(|it| it.0 == NodeId::from_name(name));
+            nodes.iter().all(is_holder) && count_holders(progress) >= REPLICA_COUNT
+        };
+        // A dead host in the sample must not delay the clone.
+        while let Ok(Some(report)) = timeout(
+            if has_enough(&progress) { SAMPLE_GRACE } else { STATUS_TIMEOUT },
+            reports.next(),
+        )
+        .await
+        {
+            let Some((node, report)) = report else { continue };
+            let mut copies =
+                report.copies.iter().filter(|it| report.admitting_slots.contains(&it.0));
+            match copies.find_map(|(slot, copy)| Some((*slot, copy.content?, copy.replica_count))) {
+                Some((slot, content, replica_count)) => {
+                    progress.holders.push((node, slot));
+                    progress.replica_count += replica_count;
+                    contents.push(content);
+                }
+                None => lacking_count += 1,
+            }
+        }
+        contents.dedup();
+        let [content] = contents[..] else { return None };
+        let has_room = progress.replica_count < REPLICAS_PER_HOLDER * progress.holders.len();
+        (has_enough(&progress) && (has_room || lacking_count == 0)).then(|| PublishProgress {
+            image: Some(Image { origin: source.origin.clone(), content }),
+            copied_bytes: source.origin.size_bytes,
+            ..progress
+        })
+    }
+
     /// Advances the publication to `nodes`, and to the holders that `clone_count` more clones need.
     async fn prepare_image(
         self: &Arc<Self>,
         source: &PublishRequest,
         nodes: &[String],
         clone_count: usize,
+        min_holder_count: usize,
     ) -> ApiResult<PublishProgress> {
         let mut request = PublishRequest {
             hosts: nodes.iter().map(|name| NodeId::from_name(name)).collect(),
-            host_count: REPLICA_COUNT,
+            host_count: min_holder_count,
             accepts_fewer_hosts: true,
             ..source.clone()
         };
         let mut progress = self.advance_publication(&request).await?;
         let replica_count = progress.replica_count + clone_count * REPLICA_COUNT;
         request.host_count = replica_count.div_ceil(MAX_REPLICAS_PER_HOLDER);
-        if request.host_count > count_holders(&progress).max(REPLICA_COUNT) {
+        if request.host_count > count_holders(&progress).max(min_holder_count) {
             progress = self.advance_publication(&request).await?;
         }
         request.host_count = replica_count.div_ceil(REPLICAS_PER_HOLDER);
@@ -214,26 +274,58 @@ async fn clone_snapshot(
     let max_count = service.find_quota(tenant).await?.map_or(u64::MAX, |quota| quota / size_bytes);
     let clone_count =
         (request.names.len() + request.further_count as usize).min(max_count as usize);
-    let mut result = service.prepare_image(&source, &nodes, clone_count).await;
+    let catalog = service.cluster.get_catalog().await?;
+    let mut sample =
+        sample_hosts(&catalog, &nodes, if request.generate_names { clone_count } else { 0 });
+    let mut result = match service.find_sampled_holders(&source, &nodes, &sample).await {
+        Some(progress) => {
+            // The hosts that answered may be in fewer racks than the sample.
+            let count_racks = |nodes: &[NodeId]| {
+                let racks = nodes.iter().filter_map(|it| Some(&catalog.hosts.get(it)?.rack));
+                BTreeSet::from_iter(racks).len().min(REPLICA_COUNT)
+            };
+            let holders = Vec::from_iter(progress.holders.iter().map(|it| it.0));
+            if count_racks(&holders) == count_racks(&sample) {
+                sample = holders;
+            }
+            Ok(progress)
+        }
+        None => {
+            sample.clear();
+            service.prepare_image(&source, &nodes, clone_count, REPLICA_COUNT).await
+        }
+    };
     // The near host may lack the space for the image.
     if result.as_ref().is_err_and(|it| it.kind == ErrorKind::Refused) && nodes != request.nodes {
         nodes = request.nodes;
-        result = service.prepare_image(&source, &nodes, clone_count).await;
+        result = service.prepare_image(&source, &nodes, clone_count, REPLICA_COUNT).await;
     }
-    let progress = result?;
-    let publication = service.describe_publication(&source, &progress).await?;
+    let mut progress = result?;
     let mut outcomes = Vec::new();
-    if let Some(image) = progress.image.filter(|_| !request.names.is_empty()) {
-        let CloneRequest { names, generate_names, .. } = request;
+    if let Some(image) = progress.image.clone().filter(|_| !request.names.is_empty()) {
         let request = CreateRequest {
-            names,
-            generate_names,
+            names: request.names,
+            generate_names: request.generate_names,
             size_bytes,
             allow_oversize: true,
-            nodes,
+            nodes: nodes.clone(),
             tenant: None,
         };
-        outcomes = service.create_volumes(request, scope, tenant, Some(image.into())).await?;
+        outcomes =
+            service.create_volumes(request, scope, tenant, Some((image.into(), sample))).await?;
     }
+    // The publication's view of the holders is seconds old. If one has failed since, another host takes its place.
+    if !outcomes.is_empty() && outcomes.iter().all(lacks_holders) {
+        let (holder_count, holders) = (count_holders(&progress), progress.holders);
+        progress = service.prepare_image(&source, &nodes, clone_count, holder_count + 1).await?;
+        if progress.image.is_none() || progress.holders.iter().any(|it| !holders.contains(it)) {
+            (progress.image, outcomes) = (None, Vec::new());
+        }
+    }
+    let publication = service.describe_publication(&source, &progress).await?;
     Ok(Json(CloneReport { publication, outcomes }))
+}
+
+fn lacks_holders(outcome: &CreateOutcome) -> bool {
+    outcome.error.as_ref().is_some_and(|it| it.message.contains(qvol_catalog::IMAGE_REQUIREMENT))
 }

@@ -2,7 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    pin::pin,
+    sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
 
@@ -33,6 +34,12 @@ const SURVEY_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 const TARGET_SURVEY_DURATION: Duration = Duration::from_millis(1600);
 const MIN_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_SURVEY_DURATION: Duration = Duration::from_secs(4);
+/// How many hosts a survey dials and hears at once. The gateway does that work between its guests' requests.
+const MIN_WINDOW: usize = 16;
+/// A silent host leaves the window after this time.
+const WINDOW_TIMEOUT: Duration = Duration::from_millis(125);
+/// A larger fleet gets a larger window, so that even its last host is asked within 4 s.
+const MAX_WINDOW_COUNT: usize = 32;
 /// Covers a read of the store, and the time that hosts have to contradict it.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(900);
 /// For calls that write to a host's disk.
@@ -47,22 +54,6 @@ pub enum Coverage {
     AllHosts,
     /// For a caller that then asks the controller, so that a dead member does not delay it.
     Majority,
-    /// As `Majority` if the current catalog lists the volume. Otherwise a late answer may show a rival
-    /// for its name, so this is `AllHosts`.
-    MajorityIfListed,
-}
-
-impl Coverage {
-    fn is_reached_early(self, survey: &Survey, name: &str) -> bool {
-        let Ok(volume) = survey.find_volume(name) else { return false };
-        let listing = survey.catalog.volumes.get(name).filter(|_| survey.is_catalog_current);
-        let is_identified = match self {
-            Self::AllHosts => false,
-            Self::Majority => true,
-            Self::MajorityIfListed => listing.is_some_and(|it| it.volume == volume.location.volume),
-        };
-        is_identified && volume.is_serving() && volume.report.controller.is_some()
-    }
 }
 
 pub struct Cluster {
@@ -134,26 +125,36 @@ impl Cluster {
     /// Returns the replies of the `nodes` that answer in time.
     pub async fn ask_hosts(&self, nodes: &[NodeId], call: HostCall) -> BTreeMap<NodeId, Reply> {
         let _permit = self.survey_permits.acquire().await;
-        let call = &call;
-        let mut pending = FuturesUnordered::from_iter(nodes.iter().map(|&node| async move {
-            (node, self.call(Call::Host(node, call.clone()), MAX_SURVEY_DURATION).await)
+        let window = Semaphore::new(MIN_WINDOW.max(nodes.len() / MAX_WINDOW_COUNT));
+        let last_start = Mutex::new(Instant::now());
+        let get_last_start = || *last_start.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut pending = FuturesUnordered::from_iter(nodes.iter().map(async |&node| {
+            let permit = window.acquire().await;
+            *last_start.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
+            let mut reply = pin!(self.call(Call::Host(node, call.clone()), MAX_SURVEY_DURATION));
+            let early_result = tokio::time::timeout(WINDOW_TIMEOUT, &mut reply).await;
+            drop(permit);
+            (node, if let Ok(result) = early_result { result } else { reply.await })
         }));
         let mut answers = BTreeMap::new();
-        let start = Instant::now();
-        let mut deadline = start + STATUS_TIMEOUT;
-        while let Ok(Some((node, result))) = timeout_at(deadline, pending.next()).await {
-            if let Ok(reply) = result {
-                answers.insert(node, reply);
-                let now = Instant::now();
-                let mut idle_deadline = now + SURVEY_IDLE_TIMEOUT;
-                if pending.len() * 10 <= nodes.len() {
-                    let target = (start + TARGET_SURVEY_DURATION).max(now + MIN_IDLE_TIMEOUT);
-                    idle_deadline = idle_deadline.min(target);
+        let mut idle_deadline = Instant::now();
+        loop {
+            let deadline = idle_deadline.max(get_last_start() + STATUS_TIMEOUT);
+            match timeout_at(deadline, pending.next()).await {
+                Ok(Some((node, Ok(reply)))) => {
+                    answers.insert(node, reply);
+                    let now = Instant::now();
+                    idle_deadline = now + SURVEY_IDLE_TIMEOUT;
+                    if pending.len() * 10 <= nodes.len() {
+                        let target = get_last_start() + TARGET_SURVEY_DURATION;
+                        idle_deadline = idle_deadline.min(target.max(now + MIN_IDLE_TIMEOUT));
+                    }
                 }
-                deadline = idle_deadline.max(start + STATUS_TIMEOUT);
+                Ok(Some(_)) => {}
+                Err(_) if deadline < get_last_start() + STATUS_TIMEOUT => {}
+                Ok(None) | Err(_) => return answers,
             }
         }
-        answers
     }
 
     /// Asks `first_nodes`, and every node that appears in their configs of the volume `name`.
@@ -179,11 +180,9 @@ impl Cluster {
             let next = match tokio::time::timeout(STRAGGLER_TIMEOUT, pending.next()).await {
                 Ok(next) => next,
                 Err(_) => {
-                    let is_sufficient = coverage != Coverage::AllHosts
-                        && coverage.is_reached_early(
-                            &self.build_survey(catalog.clone(), answers.clone()),
-                            name,
-                        );
+                    let is_sufficient = coverage == Coverage::Majority
+                        && (self.build_survey(catalog.clone(), answers.clone()).find_volume(name))
+                            .is_ok_and(|it| it.is_serving() && it.report.controller.is_some());
                     if is_sufficient { None } else { pending.next().await }
                 }
             };

@@ -71,9 +71,8 @@ impl Service {
 
 impl CommandTarget for Service {
     async fn read_version(&self, selector: &VolumeSelector) -> ApiResult<VolumeVersion> {
-        let coverage =
-            if selector.id.is_some() { Coverage::Majority } else { Coverage::MajorityIfListed };
-        let (survey, volume) = self.cluster.select_volume_with(selector, coverage).await?;
+        let (survey, volume) =
+            self.cluster.select_volume_with(selector, Coverage::Majority).await?;
         Ok(self.confirm_version(&survey, volume).await?.0)
     }
 

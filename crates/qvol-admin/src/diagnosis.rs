@@ -38,6 +38,7 @@ pub fn build_status(
     }
     let mut counts = VolumeCounts { total: current.len(), ..VolumeCounts::default() };
     let mut resyncs = Vec::new();
+    let frontends = survey.list_frontends();
     let recovered_names = names::list_recovered_names(&volumes);
     for surveyed in &current {
         let volume = &surveyed.report;
@@ -60,7 +61,7 @@ pub fn build_status(
         names::add_deletion_advice(&mut volume_problems, surveyed, &recovered_names);
         mixed_versions::advise_upgrade(survey, surveyed, &mut volume_problems);
         problems.extend(volume_problems);
-        problems.extend(writer_reports::diagnose_guest_node(volume, &hosts));
+        problems.extend(writer_reports::diagnose_guest_node(survey, &frontends, surveyed));
     }
     problems.extend(survey.answers.values().flat_map(diagnose_node));
     problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));
@@ -68,6 +69,7 @@ pub fn build_status(
     problems.extend(PathFaults::new(survey).diagnose(survey));
     problems.extend(survey.list_disks(&volumes).iter().filter_map(disks::diagnose_drain));
     problems.extend(diagnose_duplicates(survey));
+    problems.extend(crate::images::diagnose_images(survey));
     problems.extend(diagnose_suspension(survey));
     problems.extend(diagnose_store(&store));
     problems.extend(hosts.iter().filter_map(risks::diagnose_space));

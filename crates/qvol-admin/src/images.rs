@@ -157,6 +157,28 @@ impl Survey {
     }
 }
 
+/// Reports each image of a clone that has corrupt blocks on every disk that answered. A host that is
+/// down may have them intact, and unlike a replica's, its copy is not retained.
+pub(crate) fn diagnose_images(survey: &Survey) -> impl Iterator<Item = Problem> {
+    let mut copies = BTreeMap::<ImageId, Vec<&ImageStatus>>::new();
+    for (.., copy) in survey.list_image_copies().filter(|(.., copy)| copy.content.is_some()) {
+        copies.entry(copy.origin.get_id()).or_default().push(copy);
+    }
+    copies.into_values().filter_map(|copies| {
+        let ImageOrigin { volume_name, snapshot_name, .. } = &copies.first()?.origin;
+        let is_lost = copies.iter().all(|copy| copy.corrupt_block_count > 0)
+            && copies.iter().any(|copy| copy.replica_count > 0);
+        is_lost.then(|| {
+            Problem::new(
+                ProblemKind::DataCorrupt,
+                format!("image {volume_name}/{snapshot_name}"),
+                "every reachable copy has corrupt blocks, so its clones' reads may fail".into(),
+                "start each host that had the image, and remove none, until this clears".into(),
+            )
+        })
+    })
+}
+
 impl Service {
     /// Returns the request for one copy of the snapshot's image. Only the volume's majority can say
     /// which snapshot a name means. For a snapshot with an id, a holder of its image suffices.
@@ -184,6 +206,14 @@ impl Service {
         };
         if let Some(origin) = self.held_origins.find_origin(is_selected) {
             return to_request(origin, Vec::new());
+        }
+        // Otherwise all hosts of a fleet would dial the volume's three at once.
+        if snapshot.id.is_some()
+            && let Some(origin) = self.find_own_image(is_selected).await
+        {
+            let catalog = self.cluster.get_catalog().await?;
+            let listed = catalog.list_locations(&volume.name).find(|it| it.volume == origin.volume);
+            return to_request(origin, listed.map_or_else(Vec::new, |it| it.nodes.clone()));
         }
         let mut from_majority = std::pin::pin!(async {
             let (survey, found) =
@@ -230,6 +260,25 @@ impl Service {
             Some(error) => Err(error),
             None => from_majority.await,
         }
+    }
+
+    /// Returns the origin of a whole copy on this host that `is_selected`.
+    async fn find_own_image(
+        &self,
+        is_selected: impl Fn(&ImageOrigin) -> bool,
+    ) -> Option<ImageOrigin> {
+        // No volume has this name, so the status lists no replica.
+        let call =
+            Call::Host(self.cluster.node.get_node_id(), HostCall::GetNamedStatus(String::new()));
+        let Ok(Reply::Host(status)) = self.cluster.call(call, MAJORITY_TIMEOUT).await else {
+            return None;
+        };
+        let copies = status.disks.values().flat_map(|disk| disk.images.iter());
+        copies
+            .filter(|it| it.content.is_some())
+            .map(|it| &it.origin)
+            .find(|it| is_selected(it))
+            .cloned()
     }
 
     pub(crate) async fn describe_publication(

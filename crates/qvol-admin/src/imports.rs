@@ -21,7 +21,7 @@ pub struct ImportReport {
     /// Its disk is short of space, and has none for the next chunk.
     #[serde(default)]
     pub is_waiting_for_space: bool,
-    /// The offset in the volume of its first unconfirmed block. A read of that block may wait.
+    /// It has unconfirmed blocks at or after this offset of the volume. A read of one may wait.
     pub unconfirmed_offset: Option<u64>,
 }
 

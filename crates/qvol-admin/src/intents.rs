@@ -5,9 +5,11 @@ use std::{sync::Arc, time::Duration};
 use qvol_catalog::{
     IntentError, Operation, OperationReply, OperationResult, StoreHealth, StoreState, VolumeSpec,
 };
-use qvol_core::{Call, CallError, Image, NameKind, TenantId, VolumeCall, VolumeSelector};
+use qvol_core::{Call, CallError, Image, NameKind, NodeId, TenantId, VolumeCall, VolumeSelector};
 
-use crate::{latency::get_unix_time, service::Service, *};
+use crate::{
+    cluster::Coverage, host_samples::sample_hosts, latency::get_unix_time, service::Service, *,
+};
 
 const CREATE_TIMEOUT: Duration = Duration::from_secs(90);
 const STORE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -16,13 +18,13 @@ const RESIZE_TIMEOUT: Duration = Duration::from_secs(8);
 const INTENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Service {
-    /// With an `image` they are its clones. `tenant` is what `request.tenant` resolves to.
+    /// With an `image` they are its clones, and the hosts are its [`VolumeSpec::sampled_hosts`]. `tenant` is what `request.tenant` resolves to.
     pub async fn create_volumes(
         &self,
         request: CreateRequest,
         scope: tenant_access::Scope,
         tenant: Option<TenantId>,
-        image: Option<Arc<Image>>,
+        image: Option<(Arc<Image>, Vec<NodeId>)>,
     ) -> ApiResult<Vec<CreateOutcome>> {
         let CreateRequest { names, generate_names, size_bytes, nodes, allow_oversize, .. } =
             request;
@@ -36,19 +38,30 @@ impl Service {
             )));
         }
         self.check_volume_size(size_bytes, allow_oversize).await?;
+        let (image, sampled_hosts) = match image {
+            Some((image, hosts)) => (Some(image), hosts),
+            None if generate_names => {
+                (None, sample_hosts(&self.cluster.get_catalog().await?, &nodes, names.len()))
+            }
+            None => (None, Vec::new()),
+        };
         let specs = names.iter().map(|name| VolumeSpec {
             name: name.clone(),
             size_bytes,
             nodes: nodes.clone(),
             image: image.clone(),
             tenant,
+            sampled_hosts: sampled_hosts.clone(),
         });
         // A name that the tenant has fails by itself, as `--if-not-exists` expects, unless a
         // concurrent delete frees it, and with it the old size.
         let measure_growth = |existing: &tenant_quotas::Provisioning| {
             let get_size =
                 |name| existing.volume_sizes.get(name).filter(|_| !generate_names).unwrap_or(&0);
-            names.iter().map(|name| size_bytes.saturating_sub(*get_size(name))).sum()
+            names
+                .iter()
+                .map(|name| size_bytes.saturating_sub(*get_size(name)))
+                .fold(0, u64::saturating_add)
         };
         let permit = self.check_quota(tenant, measure_growth).await?;
         let (catalog, specs) = (self.catalog.clone(), specs.collect());
@@ -56,6 +69,7 @@ impl Service {
             async move { Ok(catalog.create_volumes(specs, generate_names, CREATE_TIMEOUT).await?) };
         tracing::info!(?names, generate_names, size_bytes, "admin request: create");
         let results = permit.run_operation(create).await?;
+        let ids = Vec::from_iter(results.iter().map(|result| Some(result.as_ref().ok()?.volume)));
         let outcomes = names.into_iter().zip(results).map(|(name, result)| match result {
             Ok(location) if generate_names => CreateOutcome {
                 name: NameKind::Generated.format_name(&name, location.volume),
@@ -70,7 +84,19 @@ impl Service {
             }
             result => CreateOutcome { name, error: result.err().map(ApiError::from) },
         });
-        Ok(outcomes.collect())
+        let mut outcomes = Vec::from_iter(outcomes);
+        // `qvol tenant delete` may have missed these volumes.
+        if matches!(self.find_quota(tenant).await, Ok(Some(0))) {
+            for (outcome, id) in outcomes.iter_mut().zip(ids).filter(|(_, id)| id.is_some()) {
+                let selector = VolumeSelector { name: outcome.name.clone(), id };
+                if commands::delete_volume(self, &selector, false).await.is_ok() {
+                    outcome.error = Some(ApiError::refused(
+                        "the tenant was deleted, or its quota set to 0, during the create",
+                    ));
+                }
+            }
+        }
+        Ok(outcomes)
     }
 
     /// The volume's quorum decides. The store only keeps the request while there is no majority.
@@ -81,6 +107,12 @@ impl Service {
         // The store may not list a generated name yet.
         if selector.id.is_some() || NameKind::Generated.matches_name(name) {
             location = Some(self.cluster.select_volume(&selector).await?.1.location);
+        } else if !is_store_down
+            && let Err(error) = self.cluster.select_volume_with(&selector, Coverage::Majority).await
+            && error.kind == ErrorKind::Refused
+        {
+            // Several volumes have the name, and the store's may be the older.
+            return Err(error);
         }
         let mut store_error = None;
         if !is_store_down {

@@ -1,6 +1,6 @@
 //! Host maintenance without the store: whether hosts may stop, and live resync limits.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytesize::ByteSize;
 use qvol_catalog::Operation;
@@ -11,8 +11,12 @@ use qvol_core::{
 
 use crate::{
     cluster::Cluster, diagnosis::describe_defect, paths::PathFaults, service::Service,
-    surveyed_volume::SurveyedVolume, *,
+    survey::Survey, surveyed_volume::SurveyedVolume, *,
 };
+
+/// Of the volumes that block a stop only because a replica is behind.
+const RECHECK_COUNT: usize = 6;
+const RECHECK_INTERVAL: Duration = Duration::from_millis(300);
 
 pub fn find_host(catalog: &CatalogCopy, name: &str) -> ApiResult<NodeId> {
     qvol_core::validate_name(name).map_err(ApiError::invalid)?;
@@ -38,14 +42,45 @@ fn select_hosts(catalog: &CatalogCopy, selection: &HostSelection) -> ApiResult<V
     Ok(nodes.into_iter().collect())
 }
 
-/// Decides whether every volume keeps a majority of complete replicas without the selected hosts.
-pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResult<StopVerdict> {
+/// Asks `nodes`, the hosts between which they relay, and those of the volumes that depend on them.
+/// Only if one of `nodes` cannot list its replicas does it ask all hosts.
+async fn survey_dependents(
+    service: &Service,
+    catalog: CatalogCopy,
+    nodes: &[NodeId],
+) -> ApiResult<Survey> {
+    let cluster = &service.cluster;
+    let mut survey = cluster.survey_hosts(catalog, nodes).await;
+    if !nodes.iter().all(|node| survey.has_listed_replicas(*node)) {
+        return survey_all_volumes(service, nodes).await;
+    }
+    let mut asked = BTreeSet::from_iter(nodes.iter().copied());
+    let relayed = survey.answers.values().flat_map(|host| &host.relayed_nodes);
+    let mut next = BTreeSet::from_iter(relayed.copied());
+    loop {
+        let paths = PathFaults::new(&survey);
+        for volume in survey.list_volumes().iter().filter(|it| depends_on(it, nodes, &paths)) {
+            next.extend(list_hosts(&survey.catalog, volume));
+        }
+        next.retain(|node| survey.catalog.hosts.contains_key(node) && asked.insert(*node));
+        if next.is_empty() {
+            return Ok(survey);
+        }
+        let next = Vec::from_iter(std::mem::take(&mut next));
+        survey.answers.extend(cluster.survey_hosts(survey.catalog.clone(), &next).await.answers);
+    }
+}
+
+/// Includes the hosts of the other volumes of its name, which may show it to be a leftover.
+fn list_hosts(catalog: &CatalogCopy, volume: &SurveyedVolume) -> Vec<NodeId> {
+    let locations = catalog.list_locations(&volume.report.name).chain([&volume.location]);
+    let controller = volume.config.iter().map(|config| config.version.epoch.node);
+    locations.flat_map(|location| location.nodes.iter().copied()).chain(controller).collect()
+}
+
+async fn survey_all_volumes(service: &Service, nodes: &[NodeId]) -> ApiResult<Survey> {
     let cluster = &service.cluster;
     let mut survey = cluster.survey_all().await?;
-    let nodes = select_hosts(&survey.catalog, selection)?;
-    if nodes.is_empty() {
-        return Err(ApiError::invalid("name at least one host, or a rack"));
-    }
     // Only the catalog shows a volume whose hosts are all silent, and a majority takes two of them.
     let is_silent = |node: &&NodeId| !survey.answers.contains_key(node);
     if let Some(silent) = nodes.iter().find(is_silent)
@@ -62,6 +97,25 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
         }
         survey.catalog = cluster.get_catalog().await?;
     }
+    Ok(survey)
+}
+
+/// Whether `volume` may pass soon, because a replica that runs is only behind.
+fn is_catching_up(volume: &SurveyedVolume) -> bool {
+    volume.report.replicas.iter().any(|replica| {
+        replica.fault.is_none() && (replica.state == ReplicaState::Stale || replica.is_slow)
+    })
+}
+
+/// Decides whether every volume keeps a majority of complete replicas without the selected hosts.
+pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResult<StopVerdict> {
+    let cluster = &service.cluster;
+    let catalog = cluster.get_catalog().await?;
+    let nodes = select_hosts(&catalog, selection)?;
+    if nodes.is_empty() {
+        return Err(ApiError::invalid("name at least one host, or a rack"));
+    }
+    let survey = survey_dependents(service, catalog, &nodes).await?;
     let (volumes, paths) = (survey.list_volumes(), PathFaults::new(&survey));
     // A leftover has no majority to lose, and would block its hosts until it is deleted.
     let mut affected: Vec<&SurveyedVolume> = Vec::new();
@@ -86,12 +140,35 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
         }
     }));
     let failed_syncs = cluster.broadcast(&survey, syncs.into_iter()).await.failed;
+    // A disk that returns during a recheck has not been asked.
+    let has_synced = |member: Member| {
+        let name = survey.get_name(member.node);
+        survey.has_shard_answered(member) && failed_syncs.iter().all(|it| it.node != name)
+    };
     // A controller may still count on a host that has just been removed.
     let removed = survey.catalog.policy.hosts.keys().filter(|it| survey.catalog.is_removed(**it));
     let stopping = Vec::from_iter(nodes.iter().chain(removed).copied());
-    let blockers = Vec::from_iter(
-        affected.iter().filter_map(|it| find_blocker(it, &stopping, &paths, &failed_syncs)),
-    );
+    let find_blocker =
+        |volume: &SurveyedVolume| find_blocker(volume, &stopping, &paths, has_synced);
+    let mut blocked =
+        Vec::from_iter(affected.into_iter().filter_map(|it| Some((it, find_blocker(it)?))));
+    // Under load, one of a host's many volumes is always briefly behind. So each may pass at its own time.
+    for _ in 0..RECHECK_COUNT {
+        if blocked.is_empty() || !blocked.iter().all(|(volume, _)| is_catching_up(volume)) {
+            break;
+        }
+        tokio::time::sleep(RECHECK_INTERVAL).await;
+        let hosts = blocked.iter().flat_map(|(volume, _)| list_hosts(&survey.catalog, volume));
+        let hosts = Vec::from_iter(
+            hosts.filter(|it| survey.catalog.hosts.contains_key(it)).collect::<BTreeSet<_>>(),
+        );
+        let current = cluster.survey_hosts(survey.catalog.clone(), &hosts).await.list_volumes();
+        // Other members would not have been asked to sync.
+        blocked.retain(|(volume, _)| {
+            !current.iter().any(|it| it.location == volume.location && find_blocker(it).is_none())
+        });
+    }
+    let blockers = Vec::from_iter(blocked.into_iter().map(|(_, blocker)| blocker));
     let diverged_volumes: BTreeSet<String> = (nodes.iter())
         .filter_map(|node| survey.answers.get(node))
         .flat_map(|host| &host.replicas)
@@ -132,10 +209,8 @@ fn find_blocker(
     volume: &SurveyedVolume,
     stopping: &[NodeId],
     paths: &PathFaults,
-    failed_syncs: &[HostFailure],
+    has_synced: impl Fn(Member) -> bool,
 ) -> Option<StopBlocker> {
-    let has_synced =
-        |replica: &ReplicaReport| failed_syncs.iter().all(|it| it.node != replica.node);
     let report = &volume.report;
     let cause = match (&volume.config, report.state) {
         (None, _) | (_, VolumeState::Unknown) => "its state is unknown".to_owned(),
@@ -158,10 +233,9 @@ fn find_blocker(
             let stays_complete = |voter: Member| {
                 !stopping.contains(&voter.node)
                     && can_take_data(voter)
+                    && has_synced(voter)
                     && replicas().any(|(member, replica)| {
-                        member == voter
-                            && replica.state == ReplicaState::Complete
-                            && has_synced(replica)
+                        member == voter && replica.state == ReplicaState::Complete
                     })
             };
             // A learner that is copying now is complete by the time that it votes.
@@ -180,7 +254,7 @@ fn find_blocker(
                     .then(|| format!("{} stops", replica.node))
                     .or_else(|| describe_defect(replica))
                     .or_else(|| {
-                        (!has_synced(replica)).then(|| {
+                        (!has_synced(member)).then(|| {
                             format!("the disk of {} did not complete a write", replica.node)
                         })
                     })

@@ -18,12 +18,16 @@ use qvol_core::{
 };
 use qvol_transport::credentials::Role;
 
-use crate::tenant_access::{Scope, restrict_host_status};
+use crate::{
+    name_mask::NameMask,
+    tenant_access::{Scope, restrict_host_status},
+};
 
 #[derive(Debug)]
 pub struct Scrape {
     /// Limits the metrics to those of this tenant's volumes.
     pub tenant: Option<qvol_core::TenantId>,
+    pub mask: NameMask,
     /// `None` if the event loop did not answer.
     pub host: Option<HostStatus>,
     pub catalog: CatalogCopy,
@@ -61,19 +65,27 @@ impl Collector for Scrape {
             if let Some(tenant) = self.tenant {
                 restrict_host_status(host, &self.catalog, tenant);
             }
-            write_volumes(&mut writer, host, &self.catalog)?;
+            // The label is the name, which a leftover may share with another volume.
+            for replica in &mut host.replicas {
+                let name = replica.config.as_ref().map_or("", |config| &config.name);
+                replica
+                    .controller_absence
+                    .take_if(|_| self.catalog.is_leftover(name, replica.volume));
+            }
+            self.mask.mask_host(host);
+            write_volumes(&mut writer, host)?;
             let is_visible = |name: &&String| {
                 Scope(self.tenant)
                     .includes(self.catalog.volumes.get(*name).and_then(|it| it.tenant))
             };
+            let mut names =
+                Vec::from_iter(self.volumes_without_voters.iter().filter(is_visible).cloned());
+            names.iter_mut().for_each(|name| self.mask.mask_name(name));
             writer.write_gauges(
                 "volume_without_voters",
                 "1 while no intact voter of the volume answers this node.",
                 "volume",
-                self.volumes_without_voters
-                    .iter()
-                    .filter(is_visible)
-                    .map(|name| (name.as_str(), 1.0)),
+                names.iter().map(|name| (name.as_str(), 1.0)),
             )?;
             write_clients(&mut writer, host)?;
             write_usage(&mut writer, host)?;
@@ -284,11 +296,7 @@ fn write_disks(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result 
     write_gauges("slot_free_bytes", "Free space for replicas on the disk.", |_, disk| disk.space.free_bytes)
 }
 
-fn write_volumes(
-    writer: &mut MetricWriter<'_>,
-    host: &HostStatus,
-    catalog: &CatalogCopy,
-) -> fmt::Result {
+fn write_volumes(writer: &mut MetricWriter<'_>, host: &HostStatus) -> fmt::Result {
     let get_state = |volume: &qvol_core::VolumeStatus| match volume.config.lacks_write_voters() {
         true => VolumeState::Unavailable,
         false => volume.state,
@@ -314,10 +322,7 @@ fn write_volumes(
     let absences = host.replicas.iter().filter_map(|replica| {
         let config = replica.config.as_ref().filter(|config| config.has_voter(replica.replica))?;
         let absence = replica.controller_absence?.as_secs_f64();
-        // The label is the name, which a leftover may share with another volume.
-        let is_leftover = catalog.is_leftover(&config.name, config.volume);
-        (replica.condition == ReplicaCondition::Intact && !is_leftover)
-            .then_some((&*config.name, absence))
+        (replica.condition == ReplicaCondition::Intact).then_some((&*config.name, absence))
     });
     writer.write_gauges(
         "volume_unavailable_seconds",

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use qvol_core::{IncompatiblePeer, VolumeLocation};
+use qvol_core::{HostStatus, IncompatiblePeer, VolumeLocation};
 
 use crate::{Problem, ProblemKind, survey::Survey, surveyed_volume::SurveyedVolume};
 
@@ -37,6 +37,13 @@ pub(crate) fn advise_upgrade(survey: &Survey, volume: &SurveyedVolume, problems:
 
 /// Reports each such peer, in place of the report that its host is unreachable.
 pub(crate) fn diagnose_versions(survey: &Survey, problems: &mut Vec<Problem>) {
+    for HostStatus { host, .. } in survey.answers.values() {
+        if let Err(cause) = survey.catalog.policy.check_feature_level(host.feature_level) {
+            let (kind, subject) = (ProblemKind::IncompatibleVersion, format!("host {}", host.name));
+            let action = format!("{UPGRADE_ACTION}; until then it does not use the store");
+            problems.push(Problem::new(kind, subject, cause, action));
+        }
+    }
     for peer in BTreeSet::from_iter(survey.list_incompatible_peers()) {
         let IncompatiblePeer { name, wire_version, .. } = peer;
         let wire_version = match wire_version {

@@ -45,13 +45,19 @@ impl NameGroup<'_> {
         indexes
     }
 
-    /// Whether `volume` has no majority, and was deleted without one or has lost its name.
+    /// Whether `volume` has no majority, and was deleted or has lost its name. One that keeps the plain
+    /// name from a serving volume is not.
     pub fn is_leftover(&self, volume: &SurveyedVolume) -> bool {
+        let (catalog, id) = (&self.survey.catalog, volume.location.volume);
         let is_replaced_by = |it: &SurveyedVolume| it.is_serving() && !self.has_other_owner(it);
         let mut configs =
             self.volumes.iter().filter(|it| it.is_serving()).flat_map(|it| &it.config);
+        let is_rival_of =
+            |it: &VolumeConfig| it.recovered_from != Some(id) && catalog.is_rival(&it.into(), id);
+        let is_only_cached =
+            volume.config.is_none() && catalog.find_other_owner(&volume.report.name, id).is_none();
         !volume.is_serving()
-            && !configs.any(|it| self.survey.catalog.is_newer_duplicate(it, volume.location.volume))
+            && (is_only_cached || !configs.any(|it| is_rival_of(it)))
             && (self.survey.catalog.is_leftover(&volume.report.name, volume.location.volume)
                 || self.is_superseded(volume)
                 || (!volume.is_silent() && self.volumes.iter().any(is_replaced_by)))
@@ -62,11 +68,13 @@ impl NameGroup<'_> {
         listed.is_some_and(|listed| listed.volume == volume.location.volume)
     }
 
-    /// Whether another volume of this name was recovered from `volume`.
+    /// Whether another volume of this name was recovered from `volume`, or created after its deletion.
     fn is_superseded(&self, volume: &SurveyedVolume) -> bool {
+        let id = volume.location.volume;
         self.volumes.iter().any(|other| {
-            other.get_origin() == Some(volume.location.volume)
-                && !self.survey.catalog.is_leftover(&other.report.name, other.location.volume)
+            other.config.as_ref().is_some_and(|it| it.predecessors.contains(&id))
+                || (other.get_origin() == Some(id)
+                    && !self.survey.catalog.is_leftover(&other.report.name, other.location.volume))
         })
     }
 

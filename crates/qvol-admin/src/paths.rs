@@ -6,6 +6,8 @@ use qvol_core::NodeId;
 
 use crate::{Problem, ProblemKind, survey::Survey};
 
+const MAX_NAME_COUNT: usize = 6;
+
 /// The relay of each faulty pair, or `None` if either end knows of no route that works.
 pub struct PathFaults(BTreeMap<[NodeId; 2], Option<NodeId>>);
 
@@ -37,7 +39,12 @@ impl PathFaults {
             let faults = Vec::from_iter(self.0.extract_if(.., |pair, _| pair.contains(&node)));
             let list_names = |nodes: BTreeSet<NodeId>| {
                 let names = BTreeSet::from_iter(nodes.iter().map(|node| survey.get_name(*node)));
-                Vec::from_iter(names)
+                let mut names = Vec::from_iter(names);
+                if names.len() > MAX_NAME_COUNT {
+                    let count = names.split_off(MAX_NAME_COUNT - 1).len();
+                    names.push(format!("and {count} more hosts"));
+                }
+                names
             };
             let ends: BTreeSet<NodeId> = faults.iter().flat_map(|(pair, _)| *pair).collect();
             let (subject, paths) = if faults.len() == 1 {

@@ -238,7 +238,7 @@ impl Service {
                 *listed != id && Some(*listed) != origin && !survey.is_deleted(*listed)
             }
             StoredName::Absent => !has_store_answered && !has_id_in_name,
-            StoredName::Unknown => false,
+            StoredName::Unknown | StoredName::Shared(_) => false,
         };
         for (node, result) in listings.await {
             if matches!(&result, Ok(Reply::Listing(listing)) if contradicts(listing)) {

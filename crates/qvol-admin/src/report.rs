@@ -242,9 +242,9 @@ pub struct ClientReport {
     pub id: String,
     pub role: ClientRole,
     pub is_connected: bool,
-    /// The node that last served it, or the id of a `qvol attach`. Null for an unrecorded reader.
+    /// The node that last served it, or `HOSTNAME:SOCKET` of a `qvol attach`. Null for an unrecorded reader.
     pub host: Option<String>,
-    /// QEMU's `-name`, while the client is connected to a node's Unix socket.
+    /// QEMU's `-name`, while the client is connected to a Unix socket.
     pub vm_name: Option<String>,
 }
 

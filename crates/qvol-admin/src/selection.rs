@@ -1,6 +1,10 @@
 //! Decides which volume a command means. Unlike a report, it does not guess among several.
 
-use qvol_core::{HostCall, NodeId, ReplicaStatus, Reply, VolumeId, VolumeSelector};
+use std::time::Duration;
+
+use qvol_core::{
+    Call, CallError, HostCall, NodeId, ReplicaStatus, Reply, VolumeId, VolumeSelector,
+};
 
 use crate::{
     cluster::{Cluster, Coverage},
@@ -9,6 +13,9 @@ use crate::{
     surveyed_volume::SurveyedVolume,
     *,
 };
+
+/// A lookup refuses a name 3 s after it has found a second volume.
+const NAME_CHECK_TIMEOUT: Duration = Duration::from_millis(4500);
 
 impl Cluster {
     /// Fails unless `volume`, which a request's body names, is one that `selector` allows.
@@ -58,22 +65,46 @@ impl Cluster {
         selector: &VolumeSelector,
         coverage: Coverage,
     ) -> ApiResult<(Survey, SurveyedVolume)> {
-        match self.find_volume(&selector.name, coverage).await {
+        let (survey, volume) = match self.find_volume(&selector.name, coverage).await {
             Ok((survey, volume)) => {
                 let is_sole = volume.report.controller.is_some()
                     && survey.list_candidates(&selector.name).len() == 1;
-                if selector.id.map_or(is_sole, |id| id == volume.location.volume) {
-                    return Ok((survey, volume));
+                match selector.id.map_or(is_sole, |id| id == volume.location.volume) {
+                    true => (survey, volume),
+                    false => self.select_among_all(selector).await?,
                 }
             }
             Err(error) if selector.id.is_none() || error.kind == ErrorKind::Invalid => {
                 return Err(error);
             }
-            Err(_) => {}
+            Err(_) => self.select_among_all(selector).await?,
+        };
+        if selector.id.is_none() && volume.is_serving() && !self.check_name(&volume).await? {
+            return self.select_among_all(selector).await;
         }
+        Ok((survey, volume))
+    }
+
+    async fn select_among_all(
+        &self,
+        selector: &VolumeSelector,
+    ) -> ApiResult<(Survey, SurveyedVolume)> {
         let survey = self.survey_all().await?;
         let volume = survey.select_volume(selector)?;
         Ok((survey, volume))
+    }
+
+    /// Whether a handshake with the plain name would open `volume`. Fails if it would be refused,
+    /// because this node's catalog and the volume's own hosts may not know another volume of that name.
+    async fn check_name(&self, volume: &SurveyedVolume) -> ApiResult<bool> {
+        let name = &volume.report.name;
+        match self.call_once(Call::FindVolume(name.as_str().into()), NAME_CHECK_TIMEOUT).await {
+            Ok(Reply::Location(location)) => Ok(location.volume == volume.location.volume),
+            Err(CallError::Refused(_)) => Err(ApiError::refused(format!(
+                "several volumes have the name {name}; see `qvol status`, and pass --id"
+            ))),
+            _ => Ok(false),
+        }
     }
 }
 

@@ -52,7 +52,7 @@ pub async fn serve(options: ServerOptions) -> io::Result<()> {
         spreading_images: Default::default(),
         held_origins: Default::default(),
         quota_locks: Default::default(),
-        status_cache: SurveyCache::new(),
+        status_caches: [SurveyCache::new(), SurveyCache::new()],
         volume_cache: SurveyCache::new(),
     });
     let (full_router, read_only_router) = api::build_routers(&service);

@@ -15,7 +15,8 @@ pub struct Service {
     pub credentials: Credentials,
     pub seeds: Vec<crate::Seed>,
     pub latency: LatencyHistory,
-    pub status_cache: SurveyCache<crate::StatusReport>,
+    /// For callers with a certificate, and for those without.
+    pub status_caches: [SurveyCache<crate::StatusReport>; 2],
     pub volume_cache: SurveyCache<Vec<crate::volume_lookup::VolumeSummary>>,
     pub quota_locks: crate::tenant_locks::QuotaLocks,
     pub spreading_images: crate::clones::SpreadingImages,

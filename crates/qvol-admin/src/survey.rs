@@ -11,6 +11,7 @@ use qvol_core::{
 };
 
 use crate::{
+    frontends::Frontends,
     names::NameGroup,
     surveyed_volume::SurveyedVolume,
     writer_reports::{
@@ -59,7 +60,7 @@ impl Survey {
     }
 
     /// A host also answers while the disk of `member` is not open or hangs.
-    fn has_shard_answered(&self, member: Member) -> bool {
+    pub(crate) fn has_shard_answered(&self, member: Member) -> bool {
         self.answers.get(&member.node).is_some_and(|host| {
             host.shards.get(&member.slot).is_none_or(|state| *state == ShardState::Running)
         })
@@ -115,7 +116,11 @@ impl Survey {
     fn merge_volumes(&self, is_selected: impl Fn(&str) -> bool) -> Vec<SurveyedVolume> {
         let mut evidence: HashMap<VolumeId, Evidence<'_>> = HashMap::new();
         let mut deleted_volumes = HashSet::new();
-        for (name, location) in self.catalog.volumes.iter().filter(|(name, _)| is_selected(name)) {
+        let duplicates = self.catalog.duplicates.iter().flat_map(|(name, locations)| {
+            locations.iter().filter(|it| !it.is_abandoned).map(move |it| (name, it))
+        });
+        let listings = self.catalog.volumes.iter().chain(duplicates);
+        for (name, location) in listings.filter(|(name, _)| is_selected(name)) {
             evidence.entry(location.volume).or_default().catalog_entry = Some((name, location));
         }
         for (node, host) in &self.answers {
@@ -138,10 +143,11 @@ impl Survey {
                 }
             }
         }
+        let frontends = self.list_frontends();
         let mut volumes: Vec<SurveyedVolume> = evidence
             .iter()
             .filter(|(volume, _)| !deleted_volumes.contains(volume))
-            .filter_map(|(_, evidence)| self.merge_volume(evidence))
+            .filter_map(|(_, evidence)| self.merge_volume(evidence, &frontends))
             .collect();
         volumes.sort_by(|left, right| {
             (&left.report.name, &left.report.id).cmp(&(&right.report.name, &right.report.id))
@@ -157,7 +163,11 @@ impl Survey {
         volumes
     }
 
-    fn merge_volume(&self, evidence: &Evidence<'_>) -> Option<SurveyedVolume> {
+    fn merge_volume(
+        &self,
+        evidence: &Evidence<'_>,
+        standalone_frontends: &Frontends<'_>,
+    ) -> Option<SurveyedVolume> {
         let replica_configs = evidence
             .replicas
             .iter()
@@ -208,6 +218,7 @@ impl Survey {
             connected_clients: connected_clients.map(ToString::to_string).collect(),
             clients: describe_clients(
                 self,
+                standalone_frontends,
                 writer,
                 controller.map_or(&[], |it| &it.connected_clients),
             ),

@@ -108,11 +108,14 @@ impl Service {
         if policy.list_tenants().all(|(_, tenant)| tenant.quota_bytes.value.is_none()) {
             return Ok(QuotaPermit::default());
         }
-        let location = self.cluster.select_volume(selector).await?.1.location;
+        let (survey, volume) = self.cluster.select_volume(selector).await?;
+        let location = volume.location;
+        // The sum for a name includes every volume that has it.
+        let has_namesake = survey.find_volumes(&selector.name).len() > 1;
         selector.id = Some(location.volume);
         let measure_growth = |provisioning: &Provisioning| {
-            size_bytes
-                .saturating_sub(provisioning.volume_sizes.get(&selector.name).copied().unwrap_or(0))
+            let counted = provisioning.volume_sizes.get(&selector.name).filter(|_| !has_namesake);
+            size_bytes.saturating_sub(*counted.unwrap_or(&volume.report.size_bytes))
         };
         self.check_quota(location.tenant, measure_growth).await
     }

@@ -147,12 +147,24 @@ async fn set_quota(
 #[utoipa::path(delete, path = "/v1/tenants/{name}", params(Name), responses((status = OK, description = "Success")))]
 async fn delete_tenant(State(service): Shared, Name { name }: Name) -> ApiResult<()> {
     let tenant = service.find_tenant(&name).await?;
-    if let Some((volume, _)) =
-        service.read_provisioning(tenant).await?.volume_sizes.first_key_value()
+    let check_empty = async || match service
+        .read_provisioning(tenant)
+        .await?
+        .volume_sizes
+        .pop_first()
     {
-        return Err(ApiError::refused(format!(
+        Some((volume, _)) => Err(ApiError::refused(format!(
             "tenant {name} has the volume {volume}: see `qvol volume list --tenant {name}`, and delete its volumes first"
-        )));
+        ))),
+        None => Ok(()),
+    };
+    check_empty().await?;
+    // The second check finds a create that has ended, and the quota of 0 undoes one that has not.
+    let quota_bytes = service.find_quota(Some(tenant)).await?;
+    service.execute_intent(Operation::SetQuota { tenant, quota_bytes: Some(0) }).await?;
+    if let Err(error) = check_empty().await {
+        service.execute_intent(Operation::SetQuota { tenant, quota_bytes }).await?;
+        return Err(error);
     }
     service.execute_intent(Operation::DeleteTenant(tenant)).await
 }

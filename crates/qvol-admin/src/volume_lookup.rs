@@ -1,4 +1,5 @@
-//! The status page's search for volumes. It needs no certificate, so it omits guest IDs and clients.
+//! The status page's search for volumes. It needs no certificate, so it omits guest IDs and clients,
+//! and then also tenants' volumes.
 
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     api::{JsonResult, Options, Shared},
+    name_mask::IsAnonymous,
     service::Service,
     tenant_access::Scope,
     *,
@@ -21,6 +23,7 @@ const MAX_MATCH_COUNT: usize = 10;
 #[derive(Clone, Serialize, ToSchema)]
 pub struct VolumeSummary {
     name: String,
+    tenant: Option<String>,
     size_bytes: u64,
     used_bytes: Option<u64>,
     #[schema(value_type = String)]
@@ -53,6 +56,7 @@ async fn list_summaries(service: &Service, scope: Scope) -> ApiResult<Vec<Volume
     let volumes = service.cluster.survey_visible(scope).await?.list_volumes().into_iter();
     let summaries = volumes.map(|volume| volume.report).map(|report| VolumeSummary {
         name: report.name,
+        tenant: report.tenant,
         size_bytes: report.size_bytes,
         used_bytes: report.used_bytes,
         state: report.state,
@@ -69,6 +73,7 @@ async fn list_summaries(service: &Service, scope: Scope) -> ApiResult<Vec<Volume
 async fn search_volumes(
     State(service): Shared,
     scope: Scope,
+    IsAnonymous(is_anonymous): IsAnonymous,
     Options(SearchQuery { search }): Options<SearchQuery>,
 ) -> JsonResult<VolumeMatches> {
     let summaries = list_summaries(&service, scope);
@@ -78,8 +83,8 @@ async fn search_volumes(
         None => service.volume_cache.get_or_build(summaries).await?,
     };
     let text = search.to_lowercase();
-    let mut matches =
-        Vec::from_iter(summaries.iter().filter(|it| it.name.to_lowercase().contains(&text)));
+    let visible = summaries.iter().filter(|it| !is_anonymous || it.tenant.is_none());
+    let mut matches = Vec::from_iter(visible.filter(|it| it.name.to_lowercase().contains(&text)));
     matches.sort_by_key(|volume| volume.name != search);
     let volumes = matches.iter().copied().take(MAX_MATCH_COUNT).cloned().collect();
     Ok(Json(VolumeMatches { match_count: matches.len(), volumes }))

@@ -1,16 +1,28 @@
 //! What reports say about a volume's writer, its successor and its fences.
 
-use qvol_core::{ClientId, ClientRecord, GuestName, MAX_FENCE_COUNT, Successor, WriterState};
+use qvol_core::{
+    ClientId, ClientName, ClientRecord, GuestName, MAX_FENCE_COUNT, NodeId, Successor, WriterState,
+};
 
-use crate::{survey::Survey, *};
+use crate::{
+    frontends::{Frontends, MAX_FRONTEND_SILENCE},
+    survey::Survey,
+    surveyed_volume::SurveyedVolume,
+    *,
+};
 
 pub fn format_clients<'a>(records: impl IntoIterator<Item = &'a ClientRecord>) -> Vec<String> {
     records.into_iter().map(|record| record.client.to_string()).collect()
 }
 
+fn format_frontend(survey: &Survey, frontends: &Frontends<'_>, node: NodeId) -> String {
+    frontends.get(&node).map_or_else(|| survey.get_name(node), |it| it.status.instance.clone())
+}
+
 /// Returns the recorded clients, and then the `connected` ones that have no record.
 pub fn describe_clients(
     survey: &Survey,
+    frontends: &Frontends<'_>,
     writer: &WriterState,
     connected: &[ClientId],
 ) -> Vec<ClientReport> {
@@ -24,14 +36,15 @@ pub fn describe_clients(
     let clients = (records.clone().map(|(it, role)| (&it.client, role, Some(it.session.frontend))))
         .chain(unrecorded.map(|client| (client, ClientRole::Reader, None)));
     let reports = clients.map(|(client, role, frontend)| {
-        let mut names =
-            frontend.and_then(|it| survey.answers.get(&it)).into_iter().flat_map(|it| &it.vm_names);
+        let standalone = frontend.and_then(|it| Some(&frontends.get(&it)?.status.vm_names));
+        let own = frontend.and_then(|it| Some(&survey.answers.get(&it)?.vm_names));
+        let mut names = standalone.or(own).into_iter().flatten();
         let name = names.find(|(process, _)| client.get_process() == Some(process));
         ClientReport {
             id: client.to_string(),
             role,
             is_connected: connected.iter().any(|it| it.may_be(client)),
-            host: frontend.map(|node| survey.get_name(node)),
+            host: frontend.map(|node| format_frontend(survey, frontends, node)),
             vm_name: name.map(|(_, name)| name.clone()),
         }
     });
@@ -59,16 +72,36 @@ pub fn list_migration_blockers(writer: &WriterState) -> impl Iterator<Item = &Cl
         .filter(move |it| name.as_ref().is_some_and(|name| it.client.has_name(name)))
 }
 
-/// The volume may be healthy, but its guest reaches it only through that node.
-pub fn diagnose_guest_node(volume: &VolumeReport, hosts: &[HostReport]) -> Option<Problem> {
-    let (name, node) = (&volume.name, volume.writer.as_ref()?);
-    let is_down = hosts.iter().any(|it| it.name == *node && it.state == HostState::Unreachable);
-    (is_down && volume.guest_id.is_some() && volume.writing_clients.iter().any(|it| it.contains('@'))).then(|| Problem::new(
+/// The volume may be healthy, but its guest reaches it only through that node or `qvol attach`.
+pub fn diagnose_guest_node(
+    survey: &Survey,
+    frontends: &Frontends<'_>,
+    SurveyedVolume { config, report, .. }: &SurveyedVolume,
+) -> Option<Problem> {
+    let writer = &config.as_ref()?.writer;
+    let id =
+        writer.holders.last().filter(|it| it.client.name != ClientName::Plain)?.session.frontend;
+    let silence = frontends.get(&id).map(|frontend| frontend.silence);
+    // The controller may hear a frontend that this node does not.
+    let is_down = (id.is_frontend() || survey.catalog.hosts.contains_key(&id))
+        && !survey.answers.contains_key(&id)
+        && silence.is_none_or(|silence| silence > MAX_FRONTEND_SILENCE)
+        && !report.frontends.contains(&survey.get_name(id));
+    if !is_down || writer.guest_id.is_none() {
+        return None;
+    }
+    let (name, host) = (&report.name, format_frontend(survey, frontends, id));
+    let process = if id.is_frontend() { "`qvol attach`" } else { "node" };
+    let problem = Problem::new(
         ProblemKind::GuestNodeDown,
         format!("volume {name}"),
-        format!("its guest has no I/O, because its node {node} is down"),
-        format!("start the node on {node} or, if the guest is gone too, run `qvol volume handover {name}` and start it elsewhere"),
-    ))
+        format!("its guest has no I/O, because its {process} {host} is down"),
+        format!(
+            "start the {process} on {host} or, if the guest is gone too, run `qvol volume handover \
+             {name}` and start it elsewhere"
+        ),
+    );
+    Some(Problem { age_seconds: silence.map(|silence| silence.as_secs()), ..problem })
 }
 
 pub fn diagnose_writer(volume: &VolumeReport) -> Vec<Problem> {

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     hash::{BuildHasher, RandomState},
     io,
+    path::Path,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -45,9 +46,10 @@ impl Catalog {
     pub fn start(
         config: &StoreConfig,
         cluster: ClusterId,
+        cache_directory: Option<&Path>,
         node: Arc<dyn NodeClient>,
     ) -> io::Result<Self> {
-        let store = config.open(cluster)?.into();
+        let store = config.open_with_cache(cluster, cache_directory)?.into();
         let runtime = tokio::runtime::Builder::new_current_thread()
             .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
             .enable_all()

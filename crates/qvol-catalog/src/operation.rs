@@ -23,6 +23,10 @@ pub struct VolumeSpec {
     pub image: Option<Arc<Image>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<TenantId>,
+    /// For a generated name: the hosts to ask first, including `nodes`. All hosts are asked only if
+    /// these cannot hold the volume in as many racks as they have.
+    #[serde(skip)]
+    pub sampled_hosts: Vec<qvol_core::NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -123,6 +127,9 @@ pub enum OperationReply {
 }
 
 pub type OperationResult = Result<OperationReply, IntentError>;
+
+/// Is in the error of a clone that was not created only because too few hosts have its image.
+pub const IMAGE_REQUIREMENT: &str = ", with a copy of its image";
 
 /// Each holds a complete message for the operator: the cause and the next step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -155,8 +155,14 @@ impl From<&VolumeConfig> for VolumeRecord {
 impl VolumeRecord {
     /// Returns the record of a volume that no host has reported. Its size is 0 until one does.
     pub(crate) fn from_location(location: VolumeLocation) -> Self {
-        let VolumeLocation { volume, nodes, host_generations, created_unix_time, tenant, .. } =
-            location;
+        let VolumeLocation {
+            volume,
+            nodes,
+            host_generations,
+            created_unix_time,
+            tenant,
+            is_abandoned,
+        } = location;
         Self {
             volume,
             size_bytes: 0,
@@ -168,7 +174,7 @@ impl VolumeRecord {
             recovered_from: None,
             name_owner: None,
             duplicates: Vec::new(),
-            is_abandoned: false,
+            is_abandoned,
         }
     }
 
@@ -205,15 +211,8 @@ impl VolumeRecord {
 
     pub fn get_location(&self) -> VolumeLocation {
         let (nodes, host_generations) = (self.nodes.clone(), self.host_generations.clone());
-        let Self { volume, created_unix_time, tenant, .. } = *self;
-        VolumeLocation {
-            volume,
-            nodes,
-            host_generations,
-            created_unix_time,
-            tenant,
-            is_abandoned: false,
-        }
+        let Self { volume, created_unix_time, tenant, is_abandoned, .. } = *self;
+        VolumeLocation { volume, nodes, host_generations, created_unix_time, tenant, is_abandoned }
     }
 
     /// Whether the two have the same volume, size, hosts and owner of their name.

@@ -13,7 +13,7 @@ pub const BLOCK_SIZE: usize = 4096;
 /// The most blocks in one data entry or one read (256 KiB), so that no volume holds up another.
 pub const MAX_ENTRY_BLOCKS: u64 = 64;
 
-/// A discard that is aligned to this many blocks (64 MiB) stores one version, and none for each block.
+/// A discard of holes gets an entry for a full, stale member only in aligned units of so many blocks (64 MiB).
 pub const DISCARD_UNIT_BLOCKS: u64 = 1 << 14;
 
 /// [`BLOCK_SIZE`], for arithmetic on offsets.

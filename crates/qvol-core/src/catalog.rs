@@ -75,7 +75,7 @@ pub struct VolumeLocation {
     /// See [`VolumeConfig::tenant`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<crate::TenantId>,
-    /// Of one of [`CatalogCopy::duplicates`]: it was deleted without a majority.
+    /// The store says that the volume was deleted without a majority.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_abandoned: bool,
 }
@@ -149,6 +149,8 @@ pub enum StoredName {
     Absent,
     /// The store is down or being repaired, or the volume is being created.
     Unknown,
+    /// The listed volume and its duplicates, except those that were deleted without a majority.
+    Shared(Vec<VolumeLocation>),
 }
 
 /// By volume name. A changed copy shares the rest of its tree with the original, so changing or
@@ -235,25 +237,14 @@ impl CatalogCopy {
             || self.find_other_owner(name, volume).is_some()
     }
 
-    /// Whether `other`, which has the same name, may own it instead of the volume of `check`. Only a
-    /// deletion or a decision of the store excludes that, and a later creation time overrides the store.
-    pub(crate) fn is_rival(&self, check: &crate::NameCheck, other: &VolumeLocation) -> bool {
+    /// Whether `other`, which has the same name, may own it instead of the volume of `check`. Only its
+    /// deletion excludes that: a repair of the store gives a name to the first volume that it hears of.
+    pub fn is_rival(&self, check: &crate::NameCheck, other: VolumeId) -> bool {
         let mut duplicates = self.duplicates.get(&check.name).into_iter().flatten();
-        let is_newer = other.created_unix_time > check.created_unix_time;
-        other.volume != check.volume
-            && !check.predecessors.contains(&other.volume)
-            && !self.abandoned_volumes.contains_key(&other.volume)
-            && duplicates.all(|it| it.volume != other.volume || (is_newer && !it.is_abandoned))
-    }
-
-    /// Whether `other` is listed as a duplicate although it is newer than `config`'s volume. A repair
-    /// gives a name to the first volume that it hears of.
-    pub fn is_newer_duplicate(&self, config: &VolumeConfig, other: VolumeId) -> bool {
-        self.duplicates.get(&config.name).into_iter().flatten().any(|it| {
-            it.volume == other
-                && it.created_unix_time > config.created_unix_time
-                && self.is_rival(&config.into(), it)
-        })
+        other != check.volume
+            && !check.predecessors.contains(&other)
+            && !self.abandoned_volumes.contains_key(&other)
+            && !duplicates.any(|it| it.volume == other && it.is_abandoned)
     }
 
     /// Whether `other`, which has the same name and is not known to be deleted, keeps the plain name
@@ -267,12 +258,14 @@ impl CatalogCopy {
         other_source: Option<VolumeId>,
     ) -> bool {
         let owner = stored_owner.or_else(|| self.find_other_owner(&config.name, config.volume));
+        let is_duplicate = self.find_other_owner(&config.name, other).is_some()
+            && self.is_rival(&config.into(), other);
         // Before 0.3.0 a recovery kept the name, and the store may not have followed it yet.
         let is_recovery =
             other_source == Some(config.volume) && !self.is_leftover(&config.name, other);
         config.name_owner.as_ref().is_some_and(|owner| owner.volume == other)
             || (other != config.volume
                 && config.recovered_from != Some(other)
-                && (owner == Some(other) || is_recovery || self.is_newer_duplicate(config, other)))
+                && (owner == Some(other) || is_recovery || is_duplicate))
     }
 }

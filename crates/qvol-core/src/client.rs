@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChangeExtent, ClientId, Extent, NodeId, SessionAddress, SnapshotId, VolumeId};
+use crate::{
+    BlockData, ChangeExtent, ClientId, Extent, NodeId, SessionAddress, SnapshotId, VolumeId,
+};
 
 /// Chosen by the caller, and never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,6 +65,11 @@ pub enum IoRequest {
         offset: u64,
         data: Bytes,
     },
+    /// A write of at most [`crate::MAX_ENTRY_BLOCKS`] whole blocks, whose checksums the caller has computed.
+    WriteBlocks {
+        first_block: u64,
+        data: BlockData,
+    },
     /// Trim and write-zeroes alike: the range reads as zeroes afterwards.
     Zero {
         offset: u64,
@@ -83,7 +90,7 @@ pub enum IoRequest {
 
 impl IoRequest {
     pub fn is_write(&self) -> bool {
-        matches!(self, Self::Write { .. } | Self::Zero { .. })
+        matches!(self, Self::Write { .. } | Self::WriteBlocks { .. } | Self::Zero { .. })
     }
 }
 

@@ -18,6 +18,8 @@ use crate::{
 
 /// In a restart storm, nearly every hint is right, and nearly every volume has yet to elect a controller.
 const STORM_SEARCH_POSTPONEMENT: Duration = Duration::from_secs(6);
+/// A round trip then takes about this long.
+const STORM_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// A host that is overloaded within this time of its start takes the whole fleet to be starting.
 const RESTART_STORM_DURATION: Duration = Duration::from_secs(30);
 
@@ -62,13 +64,19 @@ pub(crate) struct Context {
     pub buffering_volumes: BTreeSet<VolumeId>,
     /// The start and the end of each write since the last tick, for the resync throttles of the shards.
     pub commit_times: Vec<[Duration; 2]>,
+    /// The hosts that have a voter of one of this host's clones, by the clone's image.
+    pub image_holders: BTreeSet<(crate::ImageId, NodeId)>,
     /// The process started with replicas on its disks.
     pub is_restarted: bool,
     pub is_stopping: bool,
     /// The stop is a planned restart, which the sessions outlast.
     pub is_restarting: bool,
+    /// After a planned restart, the controllers stay away until this time or until the disks are open.
+    pub resuming_until: Duration,
     /// See [`crate::Gateway::is_overloaded`].
     pub is_overloaded: bool,
+    /// The host waits so long for a CPU that an election takes seconds.
+    pub is_starved: bool,
     pub events: VecDeque<Event>,
     /// Messages to this gateway, which are handled within the same poll.
     pub loopback: VecDeque<Message>,
@@ -107,10 +115,13 @@ impl Context {
             path_faults: Arc::default(),
             buffering_volumes: BTreeSet::new(),
             commit_times: Vec::new(),
+            image_holders: BTreeSet::new(),
             is_restarted: false,
             is_stopping: false,
             is_restarting: false,
+            resuming_until: Duration::ZERO,
             is_overloaded: false,
+            is_starved: false,
             events: VecDeque::new(),
             loopback: VecDeque::new(),
             deferred: DeferredMessages::default(),
@@ -177,12 +188,21 @@ impl Context {
 
     /// Whether replies are most likely late for lack of CPU. See `journal/restart-storm.md`.
     pub fn is_in_restart_storm(&self) -> bool {
-        self.is_overloaded && self.now < RESTART_STORM_DURATION
+        self.is_overloaded && self.is_starting()
+    }
+
+    pub fn is_starting(&self) -> bool {
+        self.now < RESTART_STORM_DURATION
     }
 
     /// Returns how much longer than usual the hints have to lead to a controller, before a search starts.
     pub fn get_search_postponement(&self) -> Duration {
         if self.is_in_restart_storm() { STORM_SEARCH_POSTPONEMENT } else { Duration::ZERO }
+    }
+
+    /// Returns how long a question to another host is not repeated.
+    pub fn get_min_query_interval(&self) -> Duration {
+        if self.is_in_restart_storm() { STORM_QUERY_INTERVAL } else { Duration::ZERO }
     }
 
     /// Asks the route's nodes where the volume is, and all hosts once that leads to no controller.
@@ -203,7 +223,14 @@ impl Context {
     }
 
     pub fn ask_route(&mut self, volume: VolumeId) {
-        for node in self.routes.start_query(volume, self.now) {
+        for node in self.routes.start_query(volume, self.get_min_query_interval(), self.now) {
+            self.send(node, Message::Locate(volume));
+        }
+    }
+
+    /// Keeps the confirmation of a serving volume fresh, with one query instead of one to each member.
+    pub fn reconfirm_route(&mut self, volume: VolumeId) {
+        if let Some(node) = self.routes.start_reconfirmation(volume, self.id, self.now) {
             self.send(node, Message::Locate(volume));
         }
     }

@@ -110,13 +110,15 @@ impl Write {
     pub(crate) fn merge(&self, later: &Self) -> Option<Self> {
         match (self, later) {
             _ if self.get_blocks() != later.get_blocks() => None,
+            (_, Self::Blocks(Operation::Zero { .. })) => Some(later.clone()),
+            // The merged write would need space, and so could fail where the discard cannot.
+            _ if self.is_zeroing() != later.is_zeroing() => None,
             (_, Self::Blocks(_)) => Some(later.clone()),
             (Self::Patch(earlier), Self::Patch(later)) => earlier.merge(later),
             (Self::Blocks(Operation::Write { data, .. }), Self::Patch(patch)) => {
                 Some(Self::Blocks(patch.apply_to(Some(data))))
             }
-            // The merged write would need space, and so could fail where the discard cannot.
-            (Self::Blocks(Operation::Zero { .. }), Self::Patch(_)) => None,
+            (Self::Blocks(Operation::Zero { .. }), Self::Patch(_)) => Some(self.clone()),
         }
     }
 }
@@ -175,6 +177,20 @@ mod tests {
         assert!(merged.is_zeroing());
         let [base, expected] = [1, 0].map(|value| BlockData::new(vec![value; BLOCK_SIZE].into()));
         assert_eq!(apply_write(&merged, base), expected);
+    }
+
+    #[test]
+    fn a_discard_merges_into_no_write_that_needs_space() {
+        let discard = Write::Blocks(Operation::Zero { first_block: BLOCK, block_count: 1 });
+        let [edge, patch] = [0, 1].map(|value| build_patch(0..512, value));
+        let whole = build_patch(0..512, 1).merge(&build_patch(512..BLOCK_SIZE, 1)).unwrap();
+        let writes = [discard, edge, patch, whole];
+        for (earlier, later) in
+            writes.iter().flat_map(|it| writes.iter().map(move |next| (it, next)))
+        {
+            let Some(merged) = earlier.merge(later) else { continue };
+            assert_eq!(merged.is_zeroing(), earlier.is_zeroing() || later.is_zeroing());
+        }
     }
 
     #[test]

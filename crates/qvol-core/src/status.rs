@@ -48,6 +48,30 @@ pub struct HostStatus {
     /// QEMU's `-name` of each client on this node's Unix socket that has one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub vm_names: Vec<(crate::ProcessId, String)>,
+    /// The standalone frontends whose rendezvous host this is, or was.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub frontends: Vec<ReportedFrontend>,
+    /// The nodes between which this host relays.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relayed_nodes: Vec<NodeId>,
+}
+
+/// What a standalone frontend says about itself. Nothing verifies it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FrontendStatus {
+    /// `HOSTNAME:SOCKET`.
+    pub instance: String,
+    pub release: String,
+    pub feature_level: u32,
+    pub vm_names: Vec<(crate::ProcessId, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReportedFrontend {
+    pub id: NodeId,
+    /// The age of `status`.
+    pub silence: Duration,
+    pub status: Arc<FrontendStatus>,
 }
 
 impl HostStatus {
@@ -282,7 +306,7 @@ pub struct ImportStatus {
     /// Its disk is short of space, and has none for the next chunk.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_waiting_for_space: bool,
-    /// The offset in the volume of the first unconfirmed block.
+    /// No unconfirmed block precedes this offset of the volume.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unconfirmed_offset: Option<u64>,
 }

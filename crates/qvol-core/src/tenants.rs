@@ -144,11 +144,15 @@ impl Message {
             }
             Self::NamesChecked(answer) => {
                 answer.conflicts.retain(|(_, location)| location.tenant == own);
+                let is_visible = |id: &_| answer.conflicts.iter().any(|(_, it)| it.volume == *id);
+                answer.cached_volumes.retain(is_visible);
                 true
             }
             Self::StoredNameFound { stored, .. } => {
-                if matches!(stored, StoredName::Present(location) if location.tenant != own) {
-                    *stored = StoredName::Absent;
+                match stored {
+                    StoredName::Present(it) if it.tenant != own => *stored = StoredName::Absent,
+                    StoredName::Shared(locations) => locations.retain(|it| it.tenant == own),
+                    _ => {}
                 }
                 true
             }

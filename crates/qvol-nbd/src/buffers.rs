@@ -34,12 +34,15 @@ pub struct Input {
     pub(crate) skip_bytes: u64,
     /// The payload of the current write. Its capacity is its final length.
     pub(crate) payload: Vec<u8>,
+    /// Copies of unread payloads, in order, each with the bytes from its start to the end of `buffer`.
+    pub(crate) copies: VecDeque<(usize, Bytes)>,
 }
 
 impl Input {
     /// Returns a vector with spare capacity. The caller appends received bytes, within that
     /// capacity. The vector grows only if the caller receives without decoding.
     pub fn get_receive_buffer(&mut self) -> &mut Vec<u8> {
+        self.copies.clear();
         let missing_bytes = self.payload.capacity() - self.payload.len();
         if missing_bytes >= MIN_SHARED_BYTES && self.get_unread().is_empty() {
             return &mut self.payload;
@@ -59,6 +62,7 @@ impl Input {
     pub fn release_capacity(&mut self) {
         self.buffer.drain(..std::mem::take(&mut self.consumed_bytes));
         self.buffer.shrink_to_fit();
+        self.copies = VecDeque::new();
     }
 
     pub fn get_unread(&self) -> &[u8] {
@@ -79,6 +83,13 @@ impl Input {
 
     /// Moves unread bytes to the payload, and takes it once it has `length` bytes.
     pub(crate) fn take_payload(&mut self, length: usize) -> Option<Bytes> {
+        let unread_bytes = self.get_unread().len();
+        while let Some((start, copy)) = self.copies.pop_front_if(|it| it.0 >= unread_bytes) {
+            if start == unread_bytes && copy.len() == length && self.payload.is_empty() {
+                self.consume(length);
+                return Some(copy);
+            }
+        }
         let missing_bytes = length - self.payload.len();
         self.payload.reserve_exact(missing_bytes);
         let unread = &self.buffer[self.consumed_bytes..];

@@ -44,6 +44,40 @@ impl RequestHeader {
     }
 }
 
+/// Returns the headers that follow `payload_bytes` in `unread`, each with all the bytes after it.
+fn list_headers(
+    mut unread: &[u8],
+    mut payload_bytes: u64,
+) -> impl Iterator<Item = (RequestHeader, &[u8])> {
+    std::iter::from_fn(move || {
+        let rest = unread.get(payload_bytes as usize..)?;
+        let header = RequestHeader::parse(rest).ok()??;
+        (unread, payload_bytes) = (&rest[REQUEST_HEADER_BYTES..], header.get_payload_bytes());
+        Some((header, unread))
+    })
+}
+
+impl Input {
+    /// Copies the complete payloads after [`Session::get_remaining_payload_bytes`], and shows each to
+    /// `inspect`. Until the next receive, [`Session::decode_request`] returns these instead of copying.
+    pub fn copy_payloads(
+        &mut self,
+        remaining_payload_bytes: u64,
+        mut inspect: impl FnMut(&RequestHeader, &Bytes),
+    ) {
+        let mut copies = std::mem::take(&mut self.copies);
+        copies.clear();
+        for (header, rest) in list_headers(self.get_unread(), remaining_payload_bytes) {
+            if let Some(payload @ [_, ..]) = rest.get(..header.get_payload_bytes() as usize) {
+                let copy = Bytes::copy_from_slice(payload);
+                inspect(&header, &copy);
+                copies.push_back((rest.len(), copy));
+            }
+        }
+        self.copies = copies;
+    }
+}
+
 /// The range of each command that has one is non-empty and inside the export.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
@@ -164,21 +198,19 @@ impl Session {
         self.list_queued_headers(input).next().is_some_and(|header| header.is_write())
     }
 
+    /// Returns how many bytes of a payload precede the next request, from the unread ones on.
+    pub fn get_remaining_payload_bytes(&self, input: &Input) -> u64 {
+        match self.partial_write {
+            Some(header) => header.get_payload_bytes() - input.payload.len() as u64,
+            None => input.skip_bytes,
+        }
+    }
+
     fn list_queued_headers<'a>(
         &self,
         input: &'a Input,
     ) -> impl Iterator<Item = RequestHeader> + 'a {
-        let mut unread = input.get_unread();
-        let mut payload_bytes = match self.partial_write {
-            Some(header) => header.get_payload_bytes() - input.payload.len() as u64,
-            None => input.skip_bytes,
-        };
-        std::iter::from_fn(move || {
-            let rest = unread.get(payload_bytes as usize..)?;
-            let header = RequestHeader::parse(rest).ok()??;
-            (unread, payload_bytes) = (&rest[REQUEST_HEADER_BYTES..], header.get_payload_bytes());
-            Some(header)
-        })
+        list_headers(input.get_unread(), self.get_remaining_payload_bytes(input)).map(|it| it.0)
     }
 
     fn continue_write(&mut self, header: RequestHeader, input: &mut Input) -> Decoded {

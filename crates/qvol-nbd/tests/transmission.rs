@@ -197,6 +197,32 @@ proptest! {
     }
 
     #[test]
+    fn copied_payloads_are_returned_and_change_no_request(
+        headers in vec(generate_header(), 1..10),
+        piece_bytes in generate_length(),
+    ) {
+        let bytes: Vec<_> = headers.iter().flat_map(encode_request).collect();
+        let [(mut session, mut input), (mut plain_session, mut plain_input)] =
+            [(); 2].map(|()| (Session::new(EXPORT, true, true), Input::default()));
+        for piece in bytes.chunks(piece_bytes as usize) {
+            feed_input(&mut input, piece);
+            feed_input(&mut plain_input, piece);
+            let mut copies = Vec::new();
+            let payload_bytes = session.get_remaining_payload_bytes(&input);
+            input.copy_payloads(payload_bytes, |header, copy| copies.push((*header, copy.clone())));
+            let requests = decode_requests(&mut session, &mut input);
+            prop_assert!(requests == decode_requests(&mut plain_session, &mut plain_input));
+            for (header, copy) in copies {
+                let is_copy = |request: &Request| request.header == header && match &request.command {
+                    Command::Write(data) => data.as_ptr() == copy.as_ptr(),
+                    command => matches!(command, Command::Invalid(..)),
+                };
+                prop_assert!(requests.iter().any(is_copy));
+            }
+        }
+    }
+
+    #[test]
     fn disconnect_is_found_from_any_position_only_if_it_arrived_whole(
         headers in vec(generate_header(), 0..6),
         decoded_part in any::<prop::sample::Index>(),

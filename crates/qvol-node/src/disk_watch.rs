@@ -1,12 +1,12 @@
 //! Finds what a shard's own I/O does not: a moved file, a failed idle disk, and a marker's bad sector.
 //!
-//! It reads often, and has the shard write rarely: a file system shuts down if it cannot write its
-//! journal, so any write can make a short outage last until a remount.
+//! It only reads: a file system shuts down if it cannot write its journal, so any write can make a
+//! short outage last until a remount.
 
 use std::{
     fs::OpenOptions,
     io::{self, Seek, SeekFrom},
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -25,7 +25,6 @@ use crate::{
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(10);
-const WRITE_PROBE_INTERVAL: Duration = Duration::from_secs(300);
 const BLOCK_BYTES: u64 = 4096;
 
 #[repr(align(4096))]
@@ -48,19 +47,13 @@ pub(crate) struct DiskWatch {
     file_state: FileState,
     /// Of the data directory, and of the state directory.
     probes: Option<[DiskProbe; 2]>,
-    next_write_time: Duration,
 }
 
 impl DiskWatch {
     /// A storage without `marker` has no files to probe.
     pub fn start(check_files: FileCheck, marker: Option<&MarkerOptions>) -> io::Result<Self> {
         let probes = marker.map(start_probes).transpose()?;
-        Ok(Self {
-            check_files,
-            file_state: FileState::Unpinned,
-            probes,
-            next_write_time: WRITE_PROBE_INTERVAL,
-        })
+        Ok(Self { check_files, file_state: FileState::Unpinned, probes })
     }
 
     /// Returns whether a file is moved, and updates [`Self::is_pinned`].
@@ -70,8 +63,9 @@ impl DiskWatch {
         if !matches!(old_state, FileState::Moved(_)) {
             tracing::error!(
                 file,
-                "a file of `data_directory` was deleted, replaced or moved, so the replicas answer \
-                 nothing; stop the node, put all files in `data_directory`, and start it"
+                "a file of `data_directory` was deleted, replaced or moved, or its device was unplugged \
+                 or shrunk, so the replicas answer nothing; stop the node, put all files in \
+                 `data_directory`, and start it"
             );
         }
         true
@@ -85,16 +79,6 @@ impl DiskWatch {
     pub fn poll_failures(&mut self, now: Duration, marker: Option<&DiskMarker>) -> [bool; 2] {
         let poll_failure = |probe: &mut DiskProbe| probe.poll_failure(now, marker);
         self.probes.as_mut().map_or([false; 2], |probes| probes.each_mut().map(poll_failure))
-    }
-
-    /// Returns whether the shard should write to both disks now. A device may fail only its writes.
-    pub fn poll_write_probe(&mut self, now: Duration) -> bool {
-        let is_idle = |[data, _]: &[DiskProbe; 2]| now >= data.active_at + PROBE_INTERVAL;
-        let is_due = now >= self.next_write_time && self.probes.as_ref().is_some_and(is_idle);
-        if is_due {
-            self.next_write_time = now + WRITE_PROBE_INTERVAL;
-        }
-        is_due
     }
 
     /// Returns whether a probe since the last call could read another file, but not the marker.
@@ -124,8 +108,6 @@ struct DiskProbe {
     /// The current read has outlasted [`PROBE_INTERVAL`].
     is_overdue: bool,
     last_marker: Option<DiskMarker>,
-    /// When the marker last advanced.
-    active_at: Duration,
     next_probe_time: Duration,
 }
 
@@ -163,7 +145,6 @@ impl DiskProbe {
             is_reading,
             is_overdue: false,
             last_marker: None,
-            active_at: Duration::ZERO,
             next_probe_time: PROBE_INTERVAL,
         })
     }
@@ -174,7 +155,7 @@ impl DiskProbe {
         if self.last_marker.as_ref() != marker {
             self.last_marker = marker.cloned();
             self.next_probe_time = now + PROBE_INTERVAL;
-            (self.active_at, self.is_overdue) = (now, false);
+            self.is_overdue = false;
             self.has_failed.store(false, Relaxed);
         } else if let Some(marker) = marker.filter(|_| now >= self.next_probe_time) {
             self.next_probe_time = now + PROBE_INTERVAL;
@@ -189,8 +170,10 @@ impl DiskProbe {
 
 pub(crate) fn read_block(path: &Path) -> io::Result<()> {
     // Write access is refused if an error has made the file system read-only, or the file is immutable.
+    // On a raw device it would only make udev probe the device after each close.
+    let is_file = !path.metadata()?.file_type().is_block_device();
     let open_file =
-        |flags| OpenOptions::new().read(true).write(true).custom_flags(flags).open(path);
+        |flags| OpenOptions::new().read(true).write(is_file).custom_flags(flags).open(path);
     // Only the file's owner may set O_NOATIME.
     let mut file =
         open_file(libc::O_DIRECT | libc::O_NOATIME).or_else(|_| open_file(libc::O_DIRECT))?;

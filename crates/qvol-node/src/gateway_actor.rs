@@ -121,6 +121,10 @@ impl GatewayActor {
         }
     }
 
+    pub fn set_instance(&mut self, instance: String) {
+        self.gateway.set_instance(instance);
+    }
+
     pub fn get_handle(&self) -> &Handle {
         &self.handle.0
     }
@@ -231,6 +235,7 @@ impl GatewayActor {
             self.clients.run_housekeeping(&mut self.gateway);
             self.gateway.set_duplicate_peers(router.list_duplicate_peers(instant));
             self.gateway.set_incompatible_peers(router.list_incompatible_peers(instant));
+            self.gateway.set_relayed_nodes(links.list_relayed_nodes());
             self.gateway.set_wall_clock(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
         }
         self.next_metrics_time = self.next_housekeeping_time.min(now + METRICS_INTERVAL);
@@ -282,7 +287,7 @@ impl Actor for GatewayActor {
         if uptime >= self.next_metrics_time {
             self.run_periodic_tasks(links, instant);
         }
-        self.clients.receive(&mut self.gateway, uptime);
+        self.clients.receive(&mut self.gateway, links.get_io_threads(), uptime);
         links.receive(instant, |event| match event {
             LinkEvent::Message { from, message } => self.gateway.handle_message(from, message),
             LinkEvent::Up { peer, channel } => self.gateway.handle_link_up(peer, channel),

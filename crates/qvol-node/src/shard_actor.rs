@@ -62,8 +62,8 @@ type HeldCall = (Endpoint, Message);
 pub(crate) struct ShardActor<S> {
     shard: Shard<S>,
     marker_writer: Option<MarkerWriter>,
-    /// A write to the marker's disk, and the call that waits for it. An idle disk's probe has none.
-    marker_probe: Option<(JoinHandle<bool>, Option<HeldCall>)>,
+    /// A write to the marker's disk, and the call that waits for it.
+    marker_probe: Option<(JoinHandle<bool>, HeldCall)>,
     disk_watch: DiskWatch,
     monitor: Arc<ShardMonitor>,
     /// Called once the gateway has been sent the shard's state.
@@ -122,8 +122,7 @@ impl<S: Storage> ShardActor<S> {
             ) => {
                 // The sender repeats a call that is dropped.
                 if self.marker_probe.is_none() {
-                    self.marker_probe =
-                        writer.start_probe().map(|probe| (probe, Some((from, message))));
+                    self.marker_probe = writer.start_probe().map(|probe| (probe, (from, message)));
                 }
             }
             _ => self.shard.handle_message(from, message),
@@ -165,12 +164,6 @@ impl<S: Storage> ShardActor<S> {
         self.shard.set_probe_failure(has_data_disk_failed);
         self.shard.set_pinned(self.disk_watch.is_pinned());
         if let Some(writer) = &mut self.marker_writer {
-            if self.disk_watch.poll_write_probe(now) {
-                self.shard.probe_disk();
-                if self.marker_probe.is_none() {
-                    self.marker_probe = writer.start_probe().map(|probe| (probe, None));
-                }
-            }
             if let Some(marker) = self.shard.get_marker() {
                 let is_unreadable = self.disk_watch.take_bad_marker_sector();
                 writer.retry_failed_save(marker, is_unreadable);
@@ -201,8 +194,7 @@ impl<S: Storage> Actor for ShardActor<S> {
             self.wait_for_files()?;
             self.run_periodic_tasks(links, iteration.uptime);
         }
-        if let Some((probe, Some((from, message)))) =
-            self.marker_probe.take_if(|it| it.0.is_finished())
+        if let Some((probe, (from, message))) = self.marker_probe.take_if(|it| it.0.is_finished())
             && probe.join().unwrap_or(false)
         {
             // `ok-to-stop` can follow a move before the periodic check does.

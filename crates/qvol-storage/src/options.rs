@@ -2,6 +2,8 @@
 
 /// Holds a generation, the largest entry, and the gap that such an entry leaves at the ring's end.
 pub const MIN_WAL_BYTES: u64 = 1 << 20;
+/// A record must take under half of the WAL. This suffices for the largest that a node stores.
+pub const MIN_NODE_WAL_BYTES: u64 = 2 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct EngineOptions {

@@ -1,6 +1,6 @@
 use std::{io, time::Duration};
 
-use qvol_core::{MAX_MESSAGE_BYTES, NodeId, Part};
+use qvol_core::{NodeId, Part};
 
 use crate::wire::WIRE_VERSIONS;
 
@@ -37,7 +37,7 @@ pub enum ConnectionError {
     Version { peer_version: u8 },
     #[error("the peer speaks wire version 4 or earlier, but this process speaks {}", WIRE_VERSIONS.end())]
     LegacyVersion,
-    #[error("a frame of {0} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")]
+    #[error("a frame of {0} bytes exceeds the limit for its sender's role")]
     OversizedFrame(usize),
     #[error("malformed frame: {0}")]
     MalformedFrame(#[from] postcard::Error),

@@ -1,4 +1,4 @@
-//! Threads that encrypt and write for an event loop while it is saturated.
+//! Threads that read, encrypt and write for an event loop while it is saturated.
 //!
 //! A task owns what it works on, and returns it. So all state and every decision stay with the loop, and
 //! an unsaturated loop runs the same code itself, without a wake-up. A wake-up costs about as much as a

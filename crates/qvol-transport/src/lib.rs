@@ -22,6 +22,7 @@ mod tunnel;
 pub mod wire;
 
 pub use error::ConnectionError;
+pub use io_threads::{IoThreads, Pool, Task};
 pub use keepalive::set_silence_timeout;
 pub use links::{LinkEvent, LinkMetrics, LinkOptions, Links, Router};
 pub use pending::PendingConnections;

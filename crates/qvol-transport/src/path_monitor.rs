@@ -82,10 +82,15 @@ impl PathMonitor {
         self.backlog.is_some_and(|(_, since)| now >= since + STALL_TIMEOUT)
     }
 
-    /// Returns whether messages have been written over [`MAX_ONE_WAY_DURATION`] since `received_at`.
-    pub fn record_messages(&mut self, received_at: Instant, now: Instant) -> bool {
+    /// Returns whether messages have been written over `duration` since `received_at`.
+    pub fn record_messages(
+        &mut self,
+        received_at: Instant,
+        duration: Duration,
+        now: Instant,
+    ) -> bool {
         self.one_way_since.take_if(|since| *since <= received_at);
-        now >= *self.one_way_since.get_or_insert(now) + MAX_ONE_WAY_DURATION
+        now >= *self.one_way_since.get_or_insert(now) + duration
     }
 
     pub fn record_echo_request(&mut self, is_full_sized: bool, now: Instant) {

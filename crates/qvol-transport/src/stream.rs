@@ -18,7 +18,7 @@ use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
 
 use crate::{
-    credentials::Identity,
+    credentials::{Identity, Permission},
     error::ConnectionError,
     handshake::{Handshake, PeerConfigs},
     io_threads::{IoThreads, Task},
@@ -381,10 +381,11 @@ impl Stream {
             let (records, peer_chain) = handshake.finish()?;
             let identity =
                 Identity::from_certificate(&peer_chain[0]).map_err(ConnectionError::Identity)?;
+            let frames = FrameDecoder::new(identity.role.has_permission(Permission::RunNode));
             inputs.push(Input::Authenticated(identity, peer_chain));
             self.session = Some(Box::new(Session {
                 records,
-                frames: FrameDecoder::default(),
+                frames,
                 has_received_hello: false,
                 window: SendWindow::default(),
                 unanswered_ping_count: 0,

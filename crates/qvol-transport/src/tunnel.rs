@@ -1,6 +1,7 @@
 //! Forwards the bytes of other nodes' TLS sessions, which this host can neither read nor forge.
 
 use std::{
+    collections::BTreeSet,
     io::{self, Read},
     mem,
     net::SocketAddr,
@@ -107,6 +108,11 @@ impl Tunnels {
         self.unsent_bytes += tunnel.count_unsent_bytes();
         self.tunnels.insert(tunnel);
         Ok(())
+    }
+
+    /// Returns the dialers and targets.
+    pub fn list_nodes(&self) -> BTreeSet<NodeId> {
+        self.tunnels.iter().flat_map(|(_, tunnel)| [tunnel.dialer, tunnel.target.0]).collect()
     }
 
     /// Closes the tunnels whose dialer's certificate has expired or is withdrawn.

@@ -213,6 +213,33 @@ fn copied_disks_are_declared_exact_one_by_one() {
     assert_eq!(list_lost_slots(&cluster), [0, 0]);
 }
 
+#[test]
+fn copy_is_in_doubt_while_its_original_is_absent_and_does_not_disqualify_it() {
+    let cluster = start_cluster("10m");
+    let paths = cluster.get_node("node1").data_dirs;
+    let [copy, hidden] = ["copy", "hidden"].map(|name| cluster.get_directory().join(name));
+    let text = fs::read_to_string(cluster.get_config_path()).unwrap();
+    let mut config: toml::Table = text.parse().unwrap();
+    let list = config["hosts"]["node1"]["data_directories"].as_array_mut().unwrap();
+    list.push(copy.to_str().unwrap().into());
+    cluster.control_nodes("kill", &["node2", "node3"]);
+    restart_node(&cluster, || {
+        copy_files(&paths[1], &copy);
+        move_directory(&paths[1], &hidden);
+        // The node would format a missing directory.
+        fs::write(&paths[1], "").unwrap();
+        fs::write(cluster.get_config_path(), config.to_string()).unwrap();
+    });
+    assert_eq!(list_lost_slots(&cluster), [1, 1]);
+    restart_node(&cluster, || {
+        fs::remove_file(&paths[1]).unwrap();
+        move_directory(&hidden, &paths[1]);
+        fs::write(cluster.get_config_path(), text).unwrap();
+    });
+    assert_eq!(list_disks(&cluster)[..2], ["0 up 2", "1 up 2"]);
+    assert_eq!(list_lost_slots(&cluster), [0; 0]);
+}
+
 fn read_table(path: &Path) -> Option<Value> {
     serde_json::from_slice(&fs::read(path).ok()?).ok()
 }

@@ -40,10 +40,17 @@ fn node_never_formats_a_directory_that_failed_to_mount() {
     cluster.control_nodes("kill", &["node1"]);
     cluster.control_nodes("wipe", &["node1"]);
     let data_directory = cluster.get_node("node1").data_dir;
-    let mut command = build_node_command(&cluster, "node1", "");
-    assert_contains(&run_failing_command(&mut command), "qvol format");
+    let check_refusal = |name: &str| {
+        let mut node = cluster.spawn(name, &mut build_node_command(&cluster, "node1", ""));
+        wait_until("the node is ready", || node.read_log().contains("the node is ready"));
+        assert_contains(&node.read_log(), "qvol format");
+        assert_contains(&node.read_log(), "mounted");
+        node.send_signal(Signal::TERM);
+        node.wait_for_success();
+    };
+    check_refusal("empty");
     fs::remove_dir(&data_directory).expect("the directory is still empty");
-    assert_contains(&run_failing_command(&mut command), "mounted");
+    check_refusal("missing");
     assert!(!data_directory.exists());
 }
 

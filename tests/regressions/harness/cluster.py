@@ -157,12 +157,13 @@ class Cluster:
         return self.run_cli(command, check=False, **options)
 
     def retry_cli(self, command, timeout=60, **options):
-        require_condition(
-            lambda: self.try_cli(command, **options).returncode == 0,
-            timeout,
-            command,
-            1,
-        )
+        """Returns the result of the attempt that succeeded."""
+
+        def try_command():
+            result = self.try_cli(command, **options)
+            return result.returncode == 0 and result
+
+        return require_condition(try_command, timeout, command, 1)
 
     def create_invitation(self, arguments):
         """Keeps the invitation, which holds a key, out of the log."""

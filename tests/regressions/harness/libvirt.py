@@ -218,20 +218,8 @@ wait
         return path.read_text(errors="replace") if path.exists() else ""
 
     def wait_for_progress(self, name="vm"):
-        """Waits until the guest has written and verified a few more files on this host."""
-        expected_count = self.read_console(name).count("verified") + 5
-
-        def has_progressed():
-            console = self.read_console(name)
-            return (
-                "guest failed" in console or console.count("verified") >= expected_count
-            )
-
-        is_running = wait_until(has_progressed, 90)
-        console = self.read_console(name)
-        check_promise(
-            is_running and "guest failed" not in console,
-            f"the guest on {self.name} printed {console[-60:]!r}",
+        wait_for_iterations(
+            lambda: self.read_console(name), f"the guest on {self.name}"
         )
 
     def shut_down_guest(self):
@@ -242,6 +230,40 @@ wait
             wait_until(lambda: "vm" not in self.run_virsh("list --name"), 60, 1)
         text = self.read_console("vm")
         check_promise("guest finished" in text, f"the guest printed {text[-60:]!r}")
+
+
+def wait_for_iterations(read_console, description):
+    """Waits until the guest has written and verified a few more files."""
+    expected_count = read_console().count("verified") + 5
+
+    def has_progressed():
+        console = read_console()
+        return "guest failed" in console or console.count("verified") >= expected_count
+
+    is_running = wait_until(has_progressed, 90)
+    console = read_console()
+    check_promise(
+        is_running and "guest failed" not in console,
+        f"{description} printed {console[-60:]!r}",
+    )
+
+
+def create_image():
+    path = create_directory() / "image"
+    run_command("mke2fs", "-q", "-t", "ext4", path, "64M")
+    return path
+
+
+def check_file_system(uri):
+    """Checks the ext4 that the guest has left at its shutdown."""
+    path = create_directory() / "image"
+    run_command("nbdcopy", uri, path)
+    result = run_command("e2fsck", "-fn", path, check=False)
+    checksums = run_command("debugfs", "-R", "cat /checksums", path).stdout
+    check_promise(
+        result.returncode == 0 and "/mnt/file0" in checksums,
+        f"e2fsck returned {result.returncode}, and {checksums[:50]=}",
+    )
 
 
 def boot_hosts(*hosts):

@@ -8,7 +8,7 @@ from .cluster import DEFAULT_SETTINGS, Cluster, Node, format_table
 from .network import set_firewall_rules
 from .processes import run_command, start_process
 
-ROUTER_HOST = "10.77.255.1"
+ROUTER_HOST = "10.66.255.1"
 ETCD_URL = f"http://{ROUTER_HOST}:2379"
 
 
@@ -40,7 +40,7 @@ class RoutedCluster(Cluster):
         super().__init__("QVOL")
         names = [f"node{index + 1}" for index in range(node_count)]
         self.addresses = {
-            name: f"10.77.0.{index + 1}" for index, name in enumerate([*names, "spare"])
+            name: f"10.66.0.{index + 1}" for index, name in enumerate([*names, "spare"])
         }
         self.ipv6_addresses = {
             name: f"2001:db8::{index + 1}"

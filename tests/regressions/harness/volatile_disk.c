@@ -6,6 +6,7 @@
 //   restore      ends `cut`
 //   read_error N fails N of 1000 reads
 //   write_error N   fails all writes if N is 1
+//   flush_error N   fails N of 1000 flushes, each of which reverts writes as `cut` does
 //   bad_start N, bad_end N   the sectors whose reads fail, until a write touches them
 //   io_delay N   delays each read and write by N microseconds
 #define FUSE_USE_VERSION 31
@@ -29,7 +30,7 @@ static char *disk;
 static size_t disk_size;
 static struct undo_record *undo_log;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-static volatile int has_write_errors;
+static volatile int has_write_errors, flush_error_rate;
 static volatile int is_cut, read_error_rate, io_delay, bad_start, bad_end, cut_sectors[8],
     cut_sector_count;
 
@@ -104,6 +105,8 @@ static int write_file(const char *path, const char *buffer, size_t length, off_t
       read_error_rate = value;
     if (!strcmp(command, "write_error"))
       has_write_errors = value;
+    if (!strcmp(command, "flush_error"))
+      flush_error_rate = value;
     if (!strcmp(command, "cut_at") && cut_sector_count < 8)
       cut_sectors[cut_sector_count++] = value;
     if (!strcmp(command, "bad_start"))
@@ -146,8 +149,8 @@ static int write_file(const char *path, const char *buffer, size_t length, off_t
 }
 static int sync_file(const char *path, int is_data_only, struct fuse_file_info *info) {
   pthread_mutex_lock(&mutex);
-  int result = is_cut ? -EIO : 0;
-  clear_undo_log(0);
+  int result = is_cut || random() % 1000 < flush_error_rate ? -EIO : 0;
+  clear_undo_log(result != 0);
   pthread_mutex_unlock(&mutex);
   return result;
 }

@@ -76,6 +76,8 @@ impl Fleet {
                 unix_time: 1_800_000_000,
                 certificate_expiries: Vec::new(),
                 vm_names: Vec::new(),
+                frontends: Vec::new(),
+                relayed_nodes: Vec::new(),
                 counters: Counters::default(),
             };
             (get_node_id(index), status)
@@ -222,6 +224,17 @@ impl Fleet {
                     statuses: volumes.into_iter().take(1).cloned().collect(),
                     next_volume,
                 })
+            }
+            Call::Host(node, HostCall::Image(ImageCall::Find(_))) => {
+                let disks = &self.hosts[node].disks;
+                let copies = disks
+                    .iter()
+                    .flat_map(|(slot, it)| it.images.iter().map(|it| (*slot, it.clone())));
+                Some(Reply::Images(ImageReport {
+                    copies: copies.collect(),
+                    admitting_slots: disks.keys().copied().collect(),
+                    available_bytes: 1 << 40,
+                }))
             }
             Call::Host(node, HostCall::GetListing(_)) => Some(Reply::Listing(
                 self.listings.get(node).cloned().unwrap_or(StoredName::Unknown),

@@ -1,6 +1,7 @@
 //! Tests of the real server and client, over TLS, in front of a scripted fleet of hosts.
 
 mod access;
+mod clones;
 mod fleet;
 mod maintenance;
 mod metrics;

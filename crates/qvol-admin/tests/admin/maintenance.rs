@@ -1,7 +1,9 @@
 //! `ok-to-stop` and the live resync limits.
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use qvol_admin::{ErrorKind, HostSelection, ProblemKind, ResyncLimitsRequest};
-use qvol_core::{HostCall, Member, MemberState, ReplicaId, ResyncLimits, VolumeConfig};
+use qvol_core::{Call, HostCall, Member, MemberState, ReplicaId, ResyncLimits, VolumeConfig};
 
 use crate::{fleet::*, server::TestServer};
 
@@ -125,6 +127,9 @@ fn retained_replica_counts_for_its_host_while_that_is_down() {
     let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));
     let member = Member::new(ReplicaId(7), get_node_id(3));
     config.retained.push(qvol_core::RetainedReplica { member, commit_index: 1 });
+    let mut copy = fleet.get_replica(2, "vm").clone();
+    (copy.replica, copy.config) = (member.replica, Some(config.clone().into()));
+    fleet.get_host(3).replicas.push(copy);
     fleet.get_controller("vm").config = config.into();
     fleet.policy.set_draining(get_node_id(3), true, 1);
     let server = TestServer::start(fleet);
@@ -158,6 +163,7 @@ fn stop_of_the_relay_between_two_voters_is_refused() {
     fleet.get_controller("vm").members[2].state = MemberState::Unreachable;
     let fault = qvol_core::paths::PathFault { peer: get_node_id(2), relay: Some(get_node_id(4)) };
     fleet.get_host(1).path_faults.push(fault);
+    fleet.get_host(4).relayed_nodes = vec![get_node_id(1), get_node_id(2)];
     let server = TestServer::start(fleet);
     assert_eq!(list_blockers(&server, &["host4"], None), ["vm"]);
     assert!(list_blockers(&server, &["host0"], None).is_empty());
@@ -188,4 +194,89 @@ fn stop_needs_that_the_remaining_disks_complete_a_write() {
     let server = TestServer::start(fleet);
     assert_eq!(list_blockers(&server, &["host1"], None), ["vm"]);
     assert!(list_blockers(&server, &["host2"], None).is_empty());
+}
+
+#[test]
+fn finalize_refuses_while_an_outdated_attach_runs() {
+    let mut fleet = Fleet::new(3);
+    fleet.hosts.values_mut().for_each(|status| status.host.feature_level = 2);
+    for (index, instance, seconds) in [(1, "dead:/nbd.sock", 60), (2, "old:/nbd.sock", 1)] {
+        let status = qvol_core::FrontendStatus {
+            instance: instance.into(),
+            feature_level: 1,
+            ..<_>::default()
+        };
+        fleet.get_host(index).frontends.push(qvol_core::ReportedFrontend {
+            id: qvol_core::NodeId::for_frontend(None, index as u64),
+            silence: std::time::Duration::from_secs(seconds),
+            status: status.into(),
+        });
+    }
+    let error = TestServer::start(fleet).client.finalize_upgrade().unwrap_err();
+    crate::assert_contains(&error.message, "`qvol attach` on old:/nbd.sock has feature level 1");
+}
+
+/// Returns the hosts that have been called, once for each call.
+fn list_called_hosts(server: &TestServer) -> Vec<qvol_core::NodeId> {
+    let fleet = server.lock_fleet();
+    let get_node = |call: &Call| if let Call::Host(node, _) = call { Some(*node) } else { None };
+    fleet.calls.iter().filter_map(get_node).collect()
+}
+
+#[test]
+fn stop_of_a_running_host_involves_only_the_hosts_of_its_volumes() {
+    let mut fleet = Fleet::new(600);
+    fleet.add_volume("first", [1, 21, 41]);
+    fleet.add_volume("second", [22, 42, 1]);
+    fleet.add_volume("unrelated", [21, 100, 101]);
+    (100..200).for_each(|index| fleet.silence_host(index));
+    let server = TestServer::start(fleet);
+    assert!(list_blockers(&server, &["host1"], None).is_empty());
+    let expected = BTreeSet::from([1, 21, 22, 41, 42].map(get_node_id));
+    assert_eq!(BTreeSet::from_iter(list_called_hosts(&server)), expected);
+}
+
+/// Applies `change` to the fleet once a host has been asked to sync, which follows the first survey.
+fn change_after_first_survey(server: &TestServer, change: fn(&mut Fleet)) {
+    let node = Arc::downgrade(&server.node);
+    std::thread::spawn(move || {
+        while let Some(node) = node.upgrade() {
+            let mut fleet = node.0.lock().unwrap();
+            if fleet.calls.iter().any(|call| matches!(call, Call::Host(_, HostCall::SyncDisks))) {
+                return change(&mut fleet);
+            }
+            drop(fleet);
+            std::thread::yield_now();
+        }
+    });
+}
+
+#[test]
+fn stop_accepts_volumes_that_are_behind_at_different_times() {
+    let mut fleet = Fleet::new(5);
+    fleet.add_volume("first", [1, 2, 0]);
+    fleet.add_volume("second", [3, 4, 0]);
+    fleet.get_controller("first").members[1].state = MemberState::Stale;
+    let server = TestServer::start(fleet);
+    change_after_first_survey(&server, |fleet| {
+        fleet.get_controller("first").members[1].state = MemberState::Complete;
+        fleet.get_controller("second").members[1].state = MemberState::Stale;
+    });
+    assert!(list_blockers(&server, &["host0"], None).is_empty());
+    assert_eq!(list_blockers(&server, &["host0"], None), ["second"]);
+}
+
+#[test]
+fn stop_does_not_count_on_a_disk_that_returns_after_the_syncs() {
+    let mut fleet = Fleet::new(3);
+    fleet.add_volume("vm", [0, 1, 2]);
+    fleet.get_controller("vm").members[1].state = MemberState::Stale;
+    fleet.silence_host(2);
+    fleet.hosts_with_failed_disks.insert(get_node_id(2));
+    let server = TestServer::start(fleet);
+    change_after_first_survey(&server, |fleet| {
+        fleet.get_controller("vm").members[1].state = MemberState::Complete;
+        fleet.silent_hosts.clear();
+    });
+    assert_eq!(list_blockers(&server, &["host0"], None), ["vm"]);
 }

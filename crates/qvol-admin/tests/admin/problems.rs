@@ -230,3 +230,32 @@ fn volumes_of_a_dead_host_or_rack_are_one_group_with_the_time_since_the_failure(
     let host = groups.iter().find(|it| it.subjects == ["host host33"]).unwrap();
     assert_eq!(host.oldest.age_seconds, Some(75));
 }
+
+#[test]
+fn read_only_listener_reports_a_tenants_corrupt_image_only_by_its_id() {
+    let mut fleet = Fleet::new(3);
+    let origin = ImageOrigin {
+        volume: VolumeId(1),
+        snapshot: SnapshotId(1),
+        volume_name: "secret".into(),
+        snapshot_name: "golden".into(),
+        size_bytes: 512,
+        tenant: Some(TenantId(1)),
+    };
+    let id = origin.get_id();
+    let disk = fleet.get_host(1).disks.entry(Slot(0)).or_default();
+    std::sync::Arc::make_mut(&mut disk.images).push(ImageStatus {
+        origin,
+        content: Some(ImageContent::default()),
+        copied_bytes: 512,
+        allocated_bytes: 4096,
+        corrupt_block_count: 1,
+        replica_count: 1,
+    });
+    let server = TestServer::start(fleet);
+    let problems = server.client.get_status().unwrap().problems;
+    assert!(problems.iter().any(|it| it.subject == "image secret/golden"), "{problems:?}");
+    let text = run_command(&mut server.build_read_only_request("/v1/status/recent"));
+    assert!(!text.contains("secret") && !text.contains("golden"), "{text}");
+    assert_contains(&text, &format!("image {id}"));
+}

@@ -81,3 +81,21 @@ fn listed_volume_without_a_majority_is_no_leftover_of_an_older_volume_that_serve
     let error = server.client.pin_volume(&"vm".into()).unwrap_err();
     assert_contains(&error.message, &duplicate.volume.to_string());
 }
+
+#[test]
+fn resize_counts_toward_a_quota_beside_another_volume_of_its_name() {
+    let (mut fleet, tenant) = (Fleet::new(3), qvol_core::TenantId(1));
+    let [_, config] = [(); 2].map(|()| fleet.add_volume("vm", [0, 1, 2]));
+    for host in fleet.hosts.values_mut() {
+        let replicas = host.replicas.iter_mut().filter_map(|replica| replica.config.as_mut());
+        for config in host.volumes.iter_mut().map(|it| &mut it.config).chain(replicas) {
+            std::sync::Arc::make_mut(config).tenant = Some(tenant);
+        }
+    }
+    fleet.policy.tenants.entry(tenant).or_default().quota_bytes.value = Some(2 * config.size_bytes);
+    let selector = qvol_core::VolumeSelector { name: "vm".into(), id: Some(config.volume) };
+    let request =
+        qvol_admin::ResizeRequest { size_bytes: 2 * config.size_bytes, allow_oversize: true };
+    let error = TestServer::start(fleet).client.resize_volume(&selector, request).unwrap_err();
+    assert_contains(&error.message, "exceed its quota");
+}

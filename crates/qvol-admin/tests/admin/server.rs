@@ -24,7 +24,7 @@ pub struct TestServer {
     pub address: String,
     pub read_only_url: String,
     pub directory: TempDir,
-    node: Arc<FleetNode>,
+    pub node: Arc<FleetNode>,
     _store: TcpListener,
     _shutdown: oneshot::Sender<()>,
 }
@@ -59,7 +59,7 @@ impl TestServer {
         let loop_metrics = Mutex::new(LoopMetrics::default());
         let options = ServerOptions {
             node: node.clone(),
-            catalog: Catalog::start(&store_config, cluster, catalog_node).unwrap(),
+            catalog: Catalog::start(&store_config, cluster, None, catalog_node).unwrap(),
             listener: Box::pin(async { listener }),
             credentials: issue_credentials(&directory, Role::Host),
             seeds: Vec::new(),

@@ -39,7 +39,8 @@ pub(super) async fn abandon_volume(
         writes.push((create_key, None));
     }
     let record = entry.as_ref().and_then(decode);
-    let mut record = record.unwrap_or(VolumeRecord::from_location(location));
+    let mut record = record
+        .unwrap_or(VolumeRecord { is_abandoned: false, ..VolumeRecord::from_location(location) });
     if record.has_volume(volume) && !record.has_abandoned_volume(volume) {
         record.is_abandoned |= record.volume == volume;
         record.duplicates.iter_mut().for_each(|it| it.is_abandoned |= it.volume == volume);

@@ -15,7 +15,7 @@ use super::{
     create::{build_exists_error, build_reserved_error, find_existing_volume, get_outcome},
     deletion::{cancel_create, send_command, write_tombstone},
     follow::update_record,
-    generated_names::create_generated_volume,
+    generated_names::{allocate_in_sample, allocate_volume, start_volume},
     intent::list_intents,
     intent_driver::start_driving,
     io::Failure,
@@ -391,9 +391,35 @@ impl Request<'_> {
         spec: VolumeSpec,
         placement_deadline: Duration,
     ) -> Result<VolumeLocation, IntentError> {
-        self.retry(async || self.context.survey_recently().await).await?;
-        self.wait_for_hosts(&spec, placement_deadline).await?;
-        create_generated_volume(self.context, &spec, self.deadline).await
+        let config = match allocate_in_sample(self.context, &spec).await {
+            Some(config) => config,
+            None => {
+                self.retry_survey(async || self.context.survey_recently().await).await?;
+                self.wait_for_hosts(&spec, placement_deadline).await?;
+                allocate_volume(self.context, &spec, self.deadline).await?
+            }
+        };
+        start_volume(self.context, &config, self.deadline).await
+    }
+
+    /// Unlike [`Self::retry`], this ignores the store's state, on which a survey does not depend.
+    async fn retry_survey(
+        &self,
+        survey: impl AsyncFn() -> Result<(), Failure>,
+    ) -> Result<(), IntentError> {
+        let (io, mut backoff) = (&self.context.io, Backoff::default());
+        let retry = async {
+            while survey().await.is_err() {
+                io.wait_for_retry(&mut backoff).await;
+            }
+        };
+        io.run_until(self.deadline, retry).await.ok_or_else(|| {
+            IntentError::Unavailable(
+                "the hosts did not report their space in time. No volume was created: see `qvol \
+                 status`, and retry"
+                    .into(),
+            )
+        })
     }
 
     async fn create_volume(
@@ -461,7 +487,7 @@ impl Request<'_> {
                 )));
             }
             retry_count += 1;
-            self.retry(async || context.surveyor.survey_hosts(RETRY_DELAY).await).await?;
+            self.retry_survey(async || context.surveyor.survey_hosts(RETRY_DELAY).await).await?;
             context.io.sleep(RETRY_DELAY).await;
         }
     }

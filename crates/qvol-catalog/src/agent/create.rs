@@ -13,7 +13,7 @@ use super::{
     follow::may_take_name,
     intent::{is_first_attempt, reload_intent, remove_intent, replace_intent, report_outcome},
     io::{Failure, build_reply_error},
-    survey::get_required_bytes,
+    survey::{Surveyor, get_required_bytes},
     surveyed_hosts::{check_surveyed_hosts, may_store_lack_names},
     volume::{finish_intent, is_deleted_or_abandoned},
 };
@@ -125,7 +125,7 @@ pub(super) async fn place_volume(
 
     let (first, last) = intent.get_volume_range(&spec.name).into_inner();
     let volume = VolumeId(context.io.rng.borrow_mut().u64(first.0..=last.0));
-    let creation = create_pending_replicas(context, spec, volume);
+    let creation = create_pending_replicas(context, &context.surveyor, spec, volume);
     let (members, predecessors) = join(creation, read_predecessors(context, &spec.name)).await;
     let members = members?;
     let nodes: Vec<_> = members.iter().map(|member| member.node).collect();
@@ -187,11 +187,11 @@ async fn read_predecessors(context: &Context, name: &str) -> Result<Vec<VolumeId
 
 pub(super) async fn create_pending_replicas(
     context: &Rc<Context>,
+    surveyor: &Surveyor,
     spec: &VolumeSpec,
     volume: VolumeId,
 ) -> Result<Vec<Member>, Failure> {
-    let nodes =
-        context.surveyor.state.borrow_mut().choose_hosts(spec, &mut context.io.rng.borrow_mut());
+    let nodes = surveyor.state.borrow_mut().choose_hosts(spec, &mut context.io.rng.borrow_mut());
     let nodes = nodes.map_err(Failure::Cluster)?;
     let required_bytes = get_required_bytes(spec.size_bytes);
     let create_replica = async |&node: &NodeId| {
@@ -213,10 +213,10 @@ pub(super) async fn create_pending_replicas(
             Err(error) => error,
         };
         if matches!(error, CallError::Refused(_)) {
-            context.surveyor.state.borrow_mut().record_refusal(node, context.io.get_time());
+            surveyor.state.borrow_mut().record_refusal(node, context.io.get_time());
         }
         if !matches!(error, CallError::Busy(_)) {
-            context.surveyor.state.borrow_mut().exclude_host(node);
+            surveyor.state.borrow_mut().exclude_host(node);
         }
         Err(Failure::Cluster(format!("a host did not create its replica: {error}")))
     };

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use super::{context::Context, io::Failure};
+use super::{abandonment::abandon_volume, context::Context, io::Failure};
 use crate::{Guard, StoreError, Transaction, records::*};
 
 /// Every node caches them, and probes them at each handshake.
@@ -38,6 +38,9 @@ pub(super) async fn add_volume(
     }
     let record = match entry.as_ref().and_then(decode::<VolumeRecord>) {
         None => new,
+        Some(stored) if stored.has_volume(new.volume) && new.is_abandoned => {
+            return abandon_volume(context, name, new.get_location()).await;
+        }
         Some(stored) if stored.has_volume(new.volume) => return Ok(()),
         Some(stored) => {
             let (mut owner, other) =

@@ -14,24 +14,49 @@ use super::{
     context::Context,
     create::{activate_replicas, build_deleted_error, build_first_config, create_pending_replicas},
     io::Failure,
+    survey::Surveyor,
 };
-use crate::{IntentError, VolumeSpec};
+use crate::{IMAGE_REQUIREMENT, IntentError, VolumeSpec};
 
 /// Covers a few hosts that fail between the survey and the creation of their replica.
 const ALLOCATION_TIMEOUT: Duration = Duration::from_secs(12);
+/// A busy host can miss a survey, and asking all hosts would then make them busier.
+const SAMPLE_ATTEMPT_COUNT: usize = 3;
 
-/// `spec.name` is the prefix of the name. Returns when the volume is writable.
-pub(super) async fn create_generated_volume(
+/// Returns the first config of a volume whose replicas are all pending. `spec.name` is the prefix of its name.
+async fn place_replicas(
     context: &Rc<Context>,
+    surveyor: &Surveyor,
     spec: &VolumeSpec,
-    deadline: Duration,
-) -> Result<VolumeLocation, IntentError> {
-    let config = allocate_volume(context, spec, deadline).await?;
-    start_volume(context, &config, deadline).await
+) -> Result<VolumeConfig, Failure> {
+    let volume = VolumeId(context.io.generate_id());
+    let members = create_pending_replicas(context, surveyor, spec, volume).await?;
+    let name = NameKind::Generated.format_name(&spec.name, volume);
+    Ok(build_first_config(spec, name, volume, &members))
 }
 
-/// Returns the first config of a volume whose replicas are all pending.
-async fn allocate_volume(
+/// Asks only [`VolumeSpec::sampled_hosts`], so that concurrent creates on all hosts do not connect every pair.
+pub(super) async fn allocate_in_sample(
+    context: &Rc<Context>,
+    spec: &VolumeSpec,
+) -> Option<VolumeConfig> {
+    let allocate = async || {
+        let surveyor =
+            Rc::new(Surveyor::for_sample(context.io.clone(), spec.sampled_hosts.clone()));
+        surveyor.survey_hosts(Duration::ZERO).await.ok()?;
+        surveyor.state.borrow().has_enough_racks(spec).then_some(())?;
+        place_replicas(context, &surveyor, spec).await.ok()
+    };
+    for _ in (0..SAMPLE_ATTEMPT_COUNT).filter(|_| !spec.sampled_hosts.is_empty()) {
+        if let Some(config) = allocate().await {
+            return Some(config);
+        }
+    }
+    None
+}
+
+/// As [`place_replicas`], among all hosts and with retries.
+pub(super) async fn allocate_volume(
     context: &Rc<Context>,
     spec: &VolumeSpec,
     deadline: Duration,
@@ -40,16 +65,16 @@ async fn allocate_volume(
     let deadline = deadline.min(io.get_time() + ALLOCATION_TIMEOUT);
     let allocate = async || -> Result<_, Failure> {
         context.survey_recently().await?;
-        let volume = VolumeId(io.generate_id());
-        let members = create_pending_replicas(context, spec, volume).await?;
-        let name = NameKind::Generated.format_name(&spec.name, volume);
-        Ok(build_first_config(spec, name, volume, &members))
+        place_replicas(context, &context.surveyor, spec).await
     };
     let mut backoff = Backoff::default();
     loop {
         match allocate().await {
             Ok(config) => return Ok(config),
-            Err(cause) if io.get_time() >= deadline => {
+            // Only the caller can give an image another holder.
+            Err(cause)
+                if io.get_time() >= deadline || cause.to_string().contains(IMAGE_REQUIREMENT) =>
+            {
                 return Err(IntentError::Unavailable(format!(
                     "cannot place a volume with the prefix {}: {cause}. No volume was created: see \
                      `qvol host list`, and retry",
@@ -62,7 +87,8 @@ async fn allocate_volume(
 }
 
 /// An activation creates no replica, so a repeated or delayed one cannot revive a deleted volume.
-async fn start_volume(
+/// Returns when the volume is writable.
+pub(super) async fn start_volume(
     context: &Context,
     config: &VolumeConfig,
     deadline: Duration,

@@ -1,7 +1,7 @@
 //! Turns the agent's inputs and outputs into futures, without doing any I/O.
 
 use std::{
-    cell::RefCell,
+    cell::{OnceCell, RefCell},
     collections::{BTreeMap, VecDeque},
     pin::pin,
     rc::Rc,
@@ -97,6 +97,8 @@ pub(super) struct Io {
     pub now: std::cell::Cell<Duration>,
     pub rng: RefCell<fastrand::Rng>,
     pub health: RefCell<StoreHealth>,
+    /// Once it is set, every store request fails with this cause.
+    pub store_refusal: OnceCell<String>,
     pub events: RefCell<VecDeque<AgentEvent>>,
     pub timers: Waiters<(Duration, u64), ()>,
     pub store_requests: Waiters<u64, StoreResult>,
@@ -112,6 +114,7 @@ impl Io {
             now: now.into(),
             rng: fastrand::Rng::with_seed(seed).into(),
             health: health.into(),
+            store_refusal: OnceCell::new(),
             events: RefCell::default(),
             timers: Waiters::new(),
             store_requests: Waiters::new(),
@@ -184,6 +187,11 @@ impl Io {
             StoreRequest::Commit(_) => Access::Write,
             _ => Access::Scan,
         };
+        if let Some(cause) = self.store_refusal.get() {
+            let result = Err(StoreError::Unavailable(cause.clone()));
+            self.health.borrow_mut().record_result(self.get_time(), access, &result);
+            return result;
+        }
         self.health.borrow_mut().write_count += u64::from(access == Access::Write);
         self.events.borrow_mut().push_back(AgentEvent::Store { token, request });
         let reply =

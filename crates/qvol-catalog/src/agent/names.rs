@@ -67,8 +67,13 @@ async fn read_names(
             // A create returns once the volume is writable, which can be before its record is.
             _ if !is_current || intent.is_some() => StoredName::Unknown,
             Some(entry) => match decode::<VolumeRecord>(entry) {
-                Some(record) if record.is_abandoned => StoredName::Absent,
-                Some(record) => StoredName::Present(record.get_location()),
+                Some(record) => {
+                    let locations = record.list_locations().filter(|it| !it.is_abandoned);
+                    match Vec::from_iter(locations) {
+                        locations if locations.len() > 1 => StoredName::Shared(locations),
+                        mut sole => sole.pop().map_or(StoredName::Absent, StoredName::Present),
+                    }
+                }
                 None => StoredName::Unknown,
             },
             // The store learns of such a volume only after its create has returned.

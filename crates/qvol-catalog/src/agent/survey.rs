@@ -151,6 +151,17 @@ impl Survey {
             && asked.any(|it| !it.host.rack.is_empty() && !racks.contains(&it.host.rack))
     }
 
+    /// Whether the hosts that can hold the volume have as many racks as it can use, or as all hosts have.
+    pub fn has_enough_racks(&self, spec: &VolumeSpec) -> bool {
+        let count_racks = |is_counted: &dyn Fn(&Observation) -> bool| {
+            let hosts = self.hosts.values().filter(|it| is_counted(it));
+            BTreeSet::from_iter(hosts.map(|it| &it.host.rack)).len().min(REPLICA_COUNT)
+        };
+        let image = spec.image.as_deref();
+        count_racks(&|it| it.is_eligible(spec.size_bytes) && !it.lacks_image(image))
+            == count_racks(&|_| true)
+    }
+
     pub fn release_if_idle(&mut self, now: Duration) {
         if self.period.is_some_and(|(_, end)| now > end + IDLE_TIMEOUT) {
             self.reset();
@@ -219,14 +230,13 @@ impl Survey {
             };
             return Err(format!("host {name} {problem}"));
         }
-        let eligible =
-            self.hosts.values().filter(|it| it.is_eligible(size_bytes) && !it.lacks_image(image));
-        match eligible.take(REPLICA_COUNT).count() {
+        let eligible = self.hosts.values().filter(|it| it.is_eligible(size_bytes));
+        match eligible.clone().filter(|it| !it.lacks_image(image)).take(REPLICA_COUNT).count() {
             REPLICA_COUNT => Ok(()),
             count => Err(format!(
                 "a volume needs {REPLICA_COUNT} hosts that are reachable, not draining and not \
                  full{}, and {count} of the {} known hosts qualify",
-                if image.is_some() { ", with a copy of its image" } else { "" },
+                if eligible.count() >= REPLICA_COUNT { crate::IMAGE_REQUIREMENT } else { "" },
                 self.hosts.len()
             )),
         }
@@ -339,11 +349,17 @@ pub(super) struct Surveyor {
     io: Rc<Io>,
     pub state: RefCell<Survey>,
     lock: Mutex<()>,
+    /// The only hosts that it asks. `None` stands for all.
+    sample: Option<Vec<NodeId>>,
 }
 
 impl Surveyor {
     pub fn new(io: Rc<Io>) -> Self {
-        Self { io, state: RefCell::default(), lock: Mutex::new(()) }
+        Self { io, state: RefCell::default(), lock: Mutex::new(()), sample: None }
+    }
+
+    pub fn for_sample(io: Rc<Io>, sample: Vec<NodeId>) -> Self {
+        Self { sample: Some(sample), ..Self::new(io) }
     }
 
     /// Asks all hosts for their status, unless that was done within `max_age`. Hosts that were
@@ -363,7 +379,9 @@ impl Surveyor {
         let _lock = self.lock.lock().await;
         while !is_fresh() {
             let CatalogCopy { hosts, policy, .. } = self.io.get_local_catalog().await?;
-            let generation = self.start_calls(hosts.values(), &policy);
+            let is_asked = |node| self.sample.as_ref().is_none_or(|it| it.contains(node));
+            let hosts = Vec::from_iter(hosts.iter().filter(|it| is_asked(it.0)).map(|it| it.1));
+            let generation = self.start_calls(hosts.iter().copied(), &policy);
             let start = io.get_time();
             let max_straggler_count = get_max_straggler_count(hosts.len());
             loop {

@@ -227,6 +227,12 @@ impl Syncer {
             state.leader = None;
             return Err(Failure::Cluster(format!("host {} was removed", own_host.name)));
         }
+        // It would rewrite records without their later fields. Its volumes need no store.
+        let level = own_host.feature_level.max(qvol_core::BASE_FEATURE_LEVEL);
+        if let Err(cause) = catalog.policy.check_feature_level(level) {
+            state.leader = None;
+            self.io.store_refusal.get_or_init(|| cause);
+        }
         state.host_name.clone_from(&own_host.name);
         state.host_count = catalog.hosts.len();
         Ok(catalog)

@@ -29,6 +29,7 @@ use super::{
 const MEMBER_TIMEOUT: Duration = STORE_TIMEOUT.saturating_sub(Duration::from_millis(100));
 /// A watch response holds up to 1,000 revisions of any size.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
+const MEMBERS_FILE: &str = "etcd-members";
 
 pub(super) struct EtcdStore {
     members: Arc<Members>,
@@ -50,6 +51,7 @@ impl EtcdStore {
         urls: &[String],
         tls: Option<EtcdTls>,
         cluster: ClusterId,
+        cache_directory: Option<&Path>,
     ) -> io::Result<Self> {
         let scheme = if tls.is_some() { "https" } else { "http" };
         let parse_endpoint = |url: &String| {
@@ -72,7 +74,7 @@ impl EtcdStore {
         let connection = Mutex::new(Connection { number, channel: None });
         let namespace = format!("{ROOT_PREFIX}{cluster}/");
         Ok(Self {
-            members: Members::new(endpoints),
+            members: Members::new(endpoints, cache_directory.map(|it| it.join(MEMBERS_FILE))),
             tls,
             namespace,
             connection,

@@ -1,10 +1,13 @@
 //! The endpoints of etcd: those of the config, and those that its members advertise.
 
 use std::{
+    fs,
+    path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, Instant},
 };
 
+use serde::{Deserialize, Serialize};
 use tonic::{
     Request,
     client::Grpc,
@@ -20,10 +23,17 @@ const MAX_ADVERTISED_COUNT: usize = 16;
 
 pub(super) struct Members {
     configured: Vec<Endpoint>,
+    /// Keeps the advertised endpoints across restarts.
+    cache_path: Option<PathBuf>,
     state: Mutex<State>,
 }
 
-#[derive(Default)]
+#[derive(Serialize, Deserialize)]
+struct Cache {
+    configured: Vec<String>,
+    advertised: Vec<String>,
+}
+
 struct State {
     /// Those that the config lacks.
     advertised: Vec<Endpoint>,
@@ -31,8 +41,18 @@ struct State {
 }
 
 impl Members {
-    pub fn new(configured: Vec<Endpoint>) -> Arc<Self> {
-        Arc::new(Self { configured, state: Mutex::default() })
+    /// Ignores a cache that was saved under other `configured` endpoints, which may be another etcd.
+    pub fn new(configured: Vec<Endpoint>, cache_path: Option<PathBuf>) -> Arc<Self> {
+        let bytes = cache_path.as_ref().and_then(|path| fs::read(path).ok());
+        let cache = bytes.and_then(|bytes| serde_json::from_slice::<Cache>(&bytes).ok());
+        let cache = cache.filter(|cache| cache.configured == format_urls(&configured));
+        let urls = cache.into_iter().flat_map(|cache| cache.advertised);
+        let advertised = urls.filter_map(|url| Endpoint::from_shared(url).ok()).collect();
+        Arc::new(Self {
+            configured,
+            cache_path,
+            state: State { advertised, refreshed_at: None }.into(),
+        })
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -74,9 +94,19 @@ impl Members {
                 && self.configured.iter().all(|configured| configured.uri() != other)
         });
         endpoints.truncate(MAX_ADVERTISED_COUNT);
-        self.lock_state().advertised = endpoints;
-        Some(())
+        let advertised = format_urls(&endpoints);
+        let previous = std::mem::replace(&mut self.lock_state().advertised, endpoints);
+        let path = self.cache_path.clone().filter(|_| format_urls(&previous) != advertised)?;
+        let cache = Cache { configured: format_urls(&self.configured), advertised };
+        // A torn file does not parse, and counts as absent.
+        let bytes = serde_json::to_vec(&cache).ok()?;
+        let result = tokio::task::spawn_blocking(|| fs::write(path, bytes)).await.ok()?;
+        result.inspect_err(|error| tracing::warn!(%error, "cannot save etcd's members")).ok()
     }
+}
+
+fn format_urls(endpoints: &[Endpoint]) -> Vec<String> {
+    endpoints.iter().map(|endpoint| endpoint.uri().to_string()).collect()
 }
 
 fn is_local(uri: &Uri) -> bool {

@@ -30,7 +30,7 @@ pub fn run_lock_storm(config: &StoreConfig, cluster: ClusterId) -> io::Result<In
     match config {
         StoreConfig::Sqlite { path } => hold_lock_in_bursts(path),
         StoreConfig::Etcd { endpoints, tls } => {
-            let store = EtcdStore::new(endpoints, tls.clone(), cluster)?;
+            let store = EtcdStore::new(endpoints, tls.clone(), cluster, None)?;
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             runtime.block_on(async {
                 loop {

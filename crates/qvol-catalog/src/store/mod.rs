@@ -8,7 +8,10 @@ mod lock_storm;
 mod memory;
 mod sqlite;
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use futures::future::BoxFuture;
 use qvol_core::ClusterId;
@@ -157,10 +160,19 @@ impl StoreConfig {
     /// Checks the config and does no I/O: connections are made by the first request. The store
     /// holds only the keys of `cluster`, so clusters can share one.
     pub fn open(&self, cluster: ClusterId) -> std::io::Result<Box<dyn Store>> {
+        self.open_with_cache(cluster, None)
+    }
+
+    /// As [`Self::open`], and keeps etcd's advertised members in `cache_directory`.
+    pub fn open_with_cache(
+        &self,
+        cluster: ClusterId,
+        cache_directory: Option<&Path>,
+    ) -> std::io::Result<Box<dyn Store>> {
         Ok(match self {
             Self::Sqlite { path } => Box::new(sqlite::SqliteStore::new(path.clone(), cluster)),
             Self::Etcd { endpoints, tls } => {
-                Box::new(etcd::EtcdStore::new(endpoints, tls.clone(), cluster)?)
+                Box::new(etcd::EtcdStore::new(endpoints, tls.clone(), cluster, cache_directory)?)
             }
         })
     }

@@ -79,6 +79,8 @@ pub struct Cluster {
     pub listed_entry_count: usize,
     /// How long the store's replies take to reach these hosts.
     pub reply_delays: BTreeMap<usize, Duration>,
+    /// The index of each agent, with each host that it has called.
+    pub host_calls: BTreeSet<(usize, NodeId)>,
     /// How long the messages of other hosts take to reach these hosts.
     pub message_delays: BTreeMap<usize, Duration>,
     /// These exchange no message with other hosts, and still reach the store.
@@ -116,6 +118,7 @@ impl Cluster {
             results: BTreeMap::new(),
             listed_entry_count: 0,
             reply_delays: BTreeMap::new(),
+            host_calls: BTreeSet::new(),
             message_delays: BTreeMap::new(),
             isolated_hosts: BTreeSet::new(),
             rack_count,
@@ -192,6 +195,11 @@ impl Cluster {
     pub fn clear_cached_volumes(&mut self, index: usize) {
         let cached = &mut self.hosts[index].disk.1;
         *cached = CatalogCopy { hosts: cached.hosts.clone(), ..CatalogCopy::default() };
+    }
+
+    /// The host must be down.
+    pub fn remove_cached_volume(&mut self, index: usize, name: &str) {
+        self.hosts[index].disk.1.volumes.remove(name);
     }
 
     pub fn list_running_hosts(&self) -> Vec<usize> {
@@ -386,6 +394,9 @@ impl Cluster {
                         );
                     }
                     AgentEvent::Call { token, call, timeout } => {
+                        if let qvol_core::Call::Host(node, _) = &call {
+                            self.host_calls.insert((index, *node));
+                        }
                         self.get_process(index).node.start_call(token, call, timeout)
                     }
                     AgentEvent::Completed { token, result } => {

@@ -389,13 +389,19 @@ fn wrong_clock_does_not_let_a_deleted_volume_block_its_successor() {
 
 #[test]
 fn repair_that_lists_the_newer_volume_as_the_duplicate_does_not_open_the_older() {
-    let (mut cluster, [old_volume, new_volume]) = reuse_lost_name();
+    check_repair_that_lists_the_older_volume(Cluster::new(7));
+    check_repair_that_lists_the_older_volume(start_cluster_with_wrong_clock());
+}
+
+fn check_repair_that_lists_the_older_volume(cluster: Cluster) {
+    let (mut cluster, [old_volume, new_volume]) = reuse_lost_name_in(cluster);
     cluster.kill_hosts(0..7);
     (0..7).for_each(|index| cluster.clear_cached_volumes(index));
     cluster.store = MemoryStore::default();
     cluster.start_hosts(0..4);
     cluster.run_for(2 * CONVERGENCE_TIME);
     cluster.start_host(4);
+    assert_name_is_refused(&mut cluster, 1);
     cluster.run_for(2 * CONVERGENCE_TIME);
     let record = cluster.list_volumes()["disk"].clone();
     assert_eq!((record.volume, record.duplicates[0].volume), (old_volume, new_volume));
@@ -459,6 +465,26 @@ fn outdated_listing_of_a_deleted_volume_does_not_block_the_reused_name() {
     cluster.store_fault = StoreFault::Down;
     cluster.start_host(7);
     (4..8).for_each(|index| assert_eq!(cluster.resolve_name(index, "disk"), Ok(volume)));
+}
+
+/// No deletion explains the listing, which the host drops at its next sync.
+#[test]
+fn store_supersedes_the_outdated_listing_of_a_volume_that_is_no_recorded_predecessor() {
+    let (mut cluster, _) = start_cluster(8);
+    cluster.kill_host(7);
+    for _ in 0..=qvol_core::MAX_PREDECESSOR_COUNT {
+        cluster.delete_volume(0, "disk", false).unwrap();
+        cluster.create_volume(0, "disk", &NEW_HOSTS).unwrap();
+    }
+    let volume = cluster.list_volumes()["disk"].volume;
+    cluster.kill_hosts(0..7);
+    cluster.reply_delays.insert(7, from_secs(3600));
+    cluster.start_hosts(4..8);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_ne!(cluster.get_catalog(7).volumes["disk"].volume, volume);
+    assert_eq!(cluster.resolve_name(4, "disk"), Ok(volume));
+    cluster.store_fault = StoreFault::Down;
+    assert_name_is_refused(&mut cluster, 4);
 }
 
 /// Returns a cluster in which every host is down and has lost its cached volumes, after the old volume

@@ -14,7 +14,7 @@ pub const SIZE_BYTES: u64 = 1 << 20;
 
 pub fn build_spec(name: &str, pinned: &[usize]) -> VolumeSpec {
     let nodes = pinned.iter().map(|index| get_host_name(*index)).collect();
-    VolumeSpec { name: name.into(), size_bytes: SIZE_BYTES, nodes, image: None, tenant: None }
+    VolumeSpec { name: name.into(), size_bytes: SIZE_BYTES, nodes, ..VolumeSpec::default() }
 }
 
 pub fn get_single_location(result: OperationResult) -> Result<VolumeLocation, IntentError> {

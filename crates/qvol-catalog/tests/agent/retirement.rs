@@ -146,3 +146,28 @@ fn version_rises_only_by_finalize_and_outlives_an_old_backup() {
     cluster.run_for(CONVERGENCE_TIME);
     assert!((0..3).all(|index| cluster.get_catalog(index).policy.cluster_version == 2));
 }
+
+#[test]
+fn host_below_the_finalized_level_serves_and_writes_nothing_to_the_store() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_for(CONVERGENCE_TIME);
+    let restart_at_level = |cluster: &mut Cluster, index: usize, level| {
+        cluster.kill_host(index);
+        cluster.hosts[index].feature_level = level;
+        cluster.start_host(index);
+        cluster.run_for(CONVERGENCE_TIME);
+    };
+    (0..4).for_each(|index| restart_at_level(&mut cluster, index, 2));
+    cluster.run_operation(0, Operation::FinalizeUpgrade(2)).unwrap();
+    let spec = VolumeSpec { name: "disk".into(), size_bytes: 1 << 20, ..VolumeSpec::default() };
+    cluster.run_operation(0, Operation::CreateVolumes(vec![spec])).unwrap();
+    restart_at_level(&mut cluster, 3, 1);
+
+    let result = cluster.run_operation(3, Operation::SetRebalancingPaused(true));
+    assert!(matches!(&result, Err(it) if it.to_string().contains("feature level 2")), "{result:?}");
+    let health = cluster.get_health(3);
+    assert_eq!((health.is_unavailable(), health.write_count), (true, 0));
+    cluster.attach_volume(3, "disk");
+    cluster.write_block(3);
+    cluster.run_operation(0, Operation::SetRebalancingPaused(true)).unwrap();
+}

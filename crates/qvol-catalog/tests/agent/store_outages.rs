@@ -224,6 +224,33 @@ fn record_that_the_hosts_have_not_cached_is_removed_after_the_outage() {
     cluster.assert_converged();
 }
 
+#[test]
+fn record_that_only_a_restarted_reconciler_has_cached_is_removed_after_the_outage() {
+    let mut cluster = start_cluster(4);
+    cluster.kill_hosts(0..3);
+    cluster.wait_until("host 3 is the reconciler", |cluster| cluster.get_leader() == 3);
+    cluster.start_hosts(0..3);
+    // A host that lists no volume would copy a peer's catalog.
+    cluster.create_volume(0, "disk", &[]).unwrap();
+    cluster.run_for(from_secs(15));
+    let location = create_volume(&mut cluster, &[0, 1, 2]);
+    let name = get_name(&location);
+    cluster.wait_until("host 3 has cached it", |it| it.get_catalog(3).volumes.contains_key(&name));
+    // The other hosts' caches have missed the record.
+    cluster.kill_hosts(0..3);
+    (0..3).for_each(|index| cluster.remove_cached_volume(index, &name));
+    cluster.store_fault = StoreFault::Down;
+    cluster.kill_host(3);
+    cluster.start_hosts(0..4);
+    cluster.run_for(from_secs(15));
+    delete_volume(&mut cluster, &location);
+    run_churn(&mut cluster);
+    assert_eq!(cluster.get_host_status(0).tombstone_counts.unsettled, 0);
+    set_store_fault(&mut cluster, StoreFault::None);
+    assert_eq!(cluster.get_leader(), 3);
+    assert_eq!(Vec::from_iter(cluster.list_volumes().into_keys()), ["disk"]);
+}
+
 /// In virtual time, each message takes 1 ms, and a tick comes every 50 ms.
 fn assert_create_latency(pinned: [usize; 3], limit_millis: u64) {
     let mut cluster = start_cluster(4);
@@ -242,21 +269,12 @@ fn assert_create_latency(pinned: [usize; 3], limit_millis: u64) {
 fn create_returns_without_waiting_for_a_tick() {
     assert_create_latency([1, 0, 2], 25);
     assert_create_latency([1, 2, 3], 25);
-    // Includes the repeated pre-vote of the next test.
-    assert_create_latency([0, 1, 2], 40);
-}
-
-/// A known issue. The pre-vote overtakes the other activations, and is repeated after 20 ms.
-#[test]
-#[should_panic(expected = "a create on [0, 1, 2] took")]
-fn create_on_the_first_replicas_host_needs_no_second_pre_vote() {
     assert_create_latency([0, 1, 2], 25);
 }
 
-/// A known issue. The create was never acknowledged, so the volume has no data.
+/// The replica cannot tell this from the loss of both other disks, so only an operator deletes it.
 #[test]
-#[should_panic(expected = "the interrupted create left replica_count=1")]
-fn interrupted_create_ends_although_its_only_active_replica_is_down_for_an_hour() {
+fn only_active_replica_of_an_interrupted_create_stays_listed_after_the_others_have_expired() {
     let mut cluster = start_cluster(4);
     let (volume, nodes) = (VolumeId(1), [1, 2, 3].map(get_node_id));
     let config = create_pending_replicas(&mut cluster, volume, nodes);
@@ -267,9 +285,26 @@ fn interrupted_create_ends_although_its_only_active_replica_is_down_for_an_hour(
     cluster.run_for(EXPIRY_TIME);
     cluster.start_host(1);
     cluster.run_for(EXPIRY_TIME);
-    let replica_count = count_replicas(&mut cluster);
-    assert!(
-        matches!(replica_count, 0 | 3),
-        "the interrupted create left replica_count={replica_count}"
-    );
+    assert_eq!(count_replicas(&mut cluster), 1);
+    assert_eq!(Vec::from_iter(cluster.list_volumes().into_values().map(|it| it.volume)), [volume]);
+}
+
+#[test]
+fn create_calls_only_its_sample_unless_that_cannot_hold_the_volume() {
+    let mut cluster = start_cluster(12);
+    set_store_fault(&mut cluster, StoreFault::Down);
+    let index = (cluster.get_leader() + 1) % 12;
+    let sample = [0, 1, 2, 3].map(|offset| (index + offset) % 12);
+    for (dead_hosts, expected_count) in [(&sample[..0], 4), (&sample[3..], 4), (&sample[2..], 12)] {
+        cluster.kill_hosts(dead_hosts.iter().copied());
+        cluster.host_calls.clear();
+        let sampled_hosts = sample.map(get_node_id).into();
+        let spec = VolumeSpec { sampled_hosts, ..build_spec("job", &[index]) };
+        get_single_location(
+            cluster.run_operation(index, Operation::CreateGeneratedVolumes(vec![spec])),
+        )
+        .unwrap();
+        let called_count = cluster.host_calls.iter().filter(|it| it.0 == index).count();
+        assert_eq!(called_count, expected_count, "{dead_hosts:?}");
+    }
 }

@@ -116,6 +116,12 @@ fn name_that_an_earlier_release_reused_does_not_open_its_former_volume() {
         upgrade_store(&mut cluster, format_version, writes, &[0, 4, 5, 6]);
         cluster.run_for(CONVERGENCE_TIME);
         assert_store_is_migrated(&cluster);
+        if is_rival {
+            // That release also listed a newer volume as a rival, after a wipe.
+            assert_name_is_refused(&mut cluster, 0);
+            cluster.abandon_volume(0, old_volume);
+            cluster.run_for(CONVERGENCE_TIME);
+        }
         assert_eq!(cluster.resolve_name(0, "disk"), Ok(new_volume));
         assert_eq!(cluster.get_catalog(0).find_other_owner("disk", old_volume), Some(new_volume));
         cluster.kill_hosts(NEW_HOSTS);

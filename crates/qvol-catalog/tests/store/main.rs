@@ -252,6 +252,30 @@ async fn etcd_client_fails_over_to_members_that_its_config_lacks() {
     wait_until_writable(&*store).await;
 }
 
+#[tokio::test]
+async fn etcd_client_keeps_the_members_across_a_restart_with_the_same_config() {
+    let etcd = EtcdCluster::start(3, false).await;
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = |url: &str, cache_directory| {
+        let config = StoreConfig::Etcd { endpoints: vec![url.into()], tls: None };
+        config.open_with_cache(CLUSTER, cache_directory).unwrap()
+    };
+    for url in &etcd.endpoints {
+        wait_until_writable(&*open_store(url, None)).await;
+    }
+    let cache_directory = Some(directory.path());
+    check_contract(&*open_store(&etcd.endpoints[0], cache_directory)).await;
+    etcd.send_signal(0, Signal::KILL);
+    wait_until_writable(&*open_store(&etcd.endpoints[0], cache_directory)).await;
+
+    let other_config =
+        StoreConfig::Etcd { endpoints: vec![etcd.endpoints[0].clone(); 2], tls: None };
+    let store = other_config.open_with_cache(CLUSTER, cache_directory).unwrap();
+    for _ in 0..4 {
+        assert_unavailable(store.execute(build_list("", "", 1)).await, &etcd.endpoints[0]);
+    }
+}
+
 #[test]
 fn etcd_endpoints_must_match_the_tls_setting() {
     let tls = EtcdTls { ca_file: "ca.pem".into(), identity_files: None };

@@ -59,6 +59,8 @@ pub struct LoadOptions {
     pub depth: usize,
     pub read_percent: u32,
     pub max_request_blocks: u64,
+    /// Each request follows its connection's previous one, and has `max_request_blocks`.
+    pub is_sequential: bool,
     /// The zipf exponent of the choice of a block. 0 is uniform.
     pub block_skew: f64,
     /// The zipf exponent by which `rate` is divided among the volumes.
@@ -75,6 +77,7 @@ impl Default for LoadOptions {
             depth: 4,
             read_percent: 50,
             max_request_blocks: 2,
+            is_sequential: false,
             block_skew: 0.9,
             volume_skew: 0.9,
             rate: None,
@@ -174,6 +177,7 @@ struct Session {
     /// The mean time between requests.
     interval: Duration,
     next_start: Instant,
+    next_block: u64,
     is_closed: bool,
 }
 
@@ -252,6 +256,7 @@ impl Generator {
                     depth: depth * connection_count / session_count,
                     interval: Duration::try_from_secs_f64(seconds.min(3600.0))?,
                     next_start: Instant::now(),
+                    next_block: 0,
                     is_closed: false,
                 });
             }
@@ -327,13 +332,18 @@ impl Generator {
     fn generate_request(&mut self, index: usize) -> Request {
         let Endpoint { volume, is_read_only, .. } = self.sessions[index].endpoint;
         let total_blocks = self.recorder.options.block_count;
-        let first_block = (self.random.sample(self.block_ranks) as u64).clamp(1, total_blocks) - 1;
+        let first_block = match self.options.is_sequential {
+            true => self.sessions[index].next_block,
+            false => (self.random.sample(self.block_ranks) as u64).clamp(1, total_blocks) - 1,
+        };
         let max_blocks = self.options.max_request_blocks.min(total_blocks - first_block);
+        let min_blocks = if self.options.is_sequential { max_blocks } else { 1 };
+        self.sessions[index].next_block = (first_block + max_blocks) % total_blocks;
         let is_read = is_read_only || self.random.random_range(0..100) < self.options.read_percent;
         Request {
             volume,
             first_block,
-            block_count: self.random.random_range(1..=max_blocks),
+            block_count: self.random.random_range(min_blocks..=max_blocks),
             value: (!is_read).then(|| self.recorder.allocate_value()),
             start: Instant::now(),
         }

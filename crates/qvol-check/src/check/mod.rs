@@ -177,6 +177,7 @@ impl CheckArgs {
             depth: self.depth.into(),
             read_percent: self.read_percent,
             max_request_blocks: self.request_blocks.into(),
+            is_sequential: false,
             block_skew: self.skew,
             volume_skew: self.skew,
             rate: Some(self.rate.into()),

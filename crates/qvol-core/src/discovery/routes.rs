@@ -27,7 +27,10 @@ pub(crate) struct Route {
     pub relay: Option<NodeId>,
     pub is_deleted: bool,
     nodes: Vec<NodeId>,
+    /// The node that set `confirmed_at`.
+    confirmed_by: NodeId,
     backoff: Backoff,
+    queried_at: Option<Duration>,
     used_at: Duration,
     /// When a controller was first and last needed, since one was last confirmed.
     wait: Option<(Duration, Duration)>,
@@ -101,7 +104,7 @@ impl Routes {
         let epoch = config.version.epoch;
         if location.has_controller && Some(epoch) >= route.controller {
             is_news |= route.controller.replace(epoch) != Some(epoch);
-            (route.confirmed_at, route.wait) = (Some(now), None);
+            (route.confirmed_at, route.confirmed_by, route.wait) = (Some(now), from, None);
             if from != epoch.node {
                 route.relay = Some(from);
             }
@@ -137,19 +140,48 @@ impl Routes {
     }
 
     /// Returns the nodes to ask where the volume is: none if they were asked just now.
-    pub fn start_query(&mut self, volume: VolumeId, now: Duration) -> Vec<NodeId> {
+    pub fn start_query(
+        &mut self,
+        volume: VolumeId,
+        min_interval: Duration,
+        now: Duration,
+    ) -> Vec<NodeId> {
         let Some(route) = self.by_volume.get_mut(&volume) else { return Vec::new() };
         if now > route.used_at + LEASE_INTERVAL {
             route.backoff.reset();
         }
         route.used_at = now;
-        if route.is_deleted || !route.backoff.try_attempt(now, LEASE_INTERVAL) {
+        if route.is_deleted
+            || route.queried_at.is_some_and(|at| now < at + min_interval)
+            || !route.backoff.try_attempt(now, LEASE_INTERVAL)
+        {
             return Vec::new();
         }
+        route.queried_at = Some(now);
         let mut nodes = route.nodes.clone();
         nodes.extend(route.controller.map(|epoch| epoch.node));
         nodes.sort_unstable();
         nodes.dedup();
         nodes
+    }
+
+    /// Restarts the `min_interval` of [`Self::start_query`]. A local candidate asks the same nodes.
+    pub fn postpone_query(&mut self, volume: VolumeId, now: Duration) {
+        if let Some(route) = self.by_volume.get_mut(&volume).filter(|it| it.controller.is_none()) {
+            route.queried_at = Some(now);
+        }
+    }
+
+    /// Returns the node to ask again, once in each lease interval. `own_id` is preferred, as it costs no packet.
+    pub fn start_reconfirmation(
+        &mut self,
+        volume: VolumeId,
+        own_id: NodeId,
+        now: Duration,
+    ) -> Option<NodeId> {
+        let route = self.by_volume.get_mut(&volume)?;
+        route.queried_at.max(route.confirmed_at).filter(|at| now >= *at + LEASE_INTERVAL)?;
+        route.queried_at = Some(now);
+        Some(if route.controller?.node == own_id { own_id } else { route.confirmed_by })
     }
 }

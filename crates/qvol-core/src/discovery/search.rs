@@ -292,6 +292,10 @@ impl BroadcastGraph {
         self.is_link_up.get(&node) == Some(&false)
     }
 
+    pub fn is_link_up(&self, node: NodeId) -> bool {
+        self.is_link_up.get(&node) == Some(&true)
+    }
+
     fn get_widening_interval(&self) -> Duration {
         WIDENING_INTERVAL + self.scheduling_delay * WIDENING_DELAY_FACTOR
     }
@@ -413,8 +417,23 @@ impl BroadcastGraph {
         directory: &Directory,
         now: Duration,
     ) -> Vec<(NodeId, Message)> {
+        // A new batch gets its receivers first, or they would all count as silent.
+        let mut messages = self.add_receivers(id, directory, false);
+        if self.last_batch.is_some()
+            && self.widen_if_silent(directory.get_catalog().hosts.len(), now)
+        {
+            messages.extend(self.add_receivers(id, directory, true));
+        }
+        messages
+    }
+
+    fn add_receivers(
+        &mut self,
+        id: NodeId,
+        directory: &Directory,
+        is_widened: bool,
+    ) -> Vec<(NodeId, Message)> {
         let hosts = &directory.get_catalog().hosts;
-        let is_widened = self.last_batch.is_some() && self.widen_if_silent(hosts.len(), now);
         let mut degree = self.get_min_degree();
         let Some((batch, receivers)) = &mut self.last_batch else { return Vec::new() };
         let is_usable = |node: &&NodeId| self.is_link_up.get(node) != Some(&false);
@@ -467,29 +486,46 @@ mod tests {
         rounds.map(|(_, targets)| targets).collect()
     }
 
+    fn build_broadcast(token: u64, has_check: bool) -> Arc<Broadcast> {
+        let (origin, targets) = (NodeId(1), Vec::new());
+        let checks = has_check.then_some((origin, Vec::new()));
+        Arc::new(Broadcast { origin, token, host: None, targets, checks, is_urgent: has_check })
+    }
+
     #[test]
-    fn starved_host_delays_a_check_only_if_it_is_early() {
-        for is_early in [false, true] {
-            let mut graph = BroadcastGraph::default();
-            graph.set_scheduling_delay(from_millis(25));
-            let is_forwarded = [(0, true), (100, false), (101, true)].map(|(token, has_check)| {
-                let (origin, targets) = (NodeId(1), Vec::new());
-                let checks = has_check.then_some((origin, Vec::new()));
-                graph.enqueue_broadcast(
-                    &Broadcast {
-                        origin,
-                        token,
-                        host: None,
-                        targets,
-                        checks,
-                        is_urgent: has_check && !is_early,
-                    }
-                    .into(),
-                    0,
-                );
-                graph.take_batch(from_millis(token)).is_some()
-            });
-            assert_eq!(is_forwarded, [true, false, !is_early]);
+    fn starved_host_delays_a_search_but_no_check() {
+        let mut graph = BroadcastGraph::default();
+        graph.set_scheduling_delay(from_millis(25));
+        let is_forwarded = [(0, true), (100, false), (101, true)].map(|(token, has_check)| {
+            graph.enqueue_broadcast(&build_broadcast(token, has_check), 0);
+            graph.take_batch(from_millis(token)).is_some()
+        });
+        assert_eq!(is_forwarded, [true, false, true]);
+    }
+
+    #[test]
+    fn batch_in_every_tick_neither_widens_nor_repeats_checks() {
+        let hosts = (0..600).map(|index| {
+            let host = HostInfo { name: format!("node{index}"), ..HostInfo::default() };
+            (host.get_id(), host)
+        });
+        let hosts = Arc::new(BTreeMap::from_iter(hosts));
+        let directory = Directory::new(crate::CatalogCopy { hosts, ..Default::default() });
+        let (id, mut graph) = (NodeId::from_name("node0"), BroadcastGraph::default());
+        for tick in 0..40 {
+            let now = from_millis(125 * tick);
+            graph.enqueue_broadcast(&build_broadcast(tick, true), 0);
+            let batch = graph.take_batch(now).unwrap();
+            let messages = graph.build_messages(id, &directory, now);
+            assert!(
+                batch.len() <= 2 && messages.len() <= 32,
+                "{} to {}",
+                batch.len(),
+                messages.len()
+            );
+            for (node, _) in messages {
+                graph.acknowledge_batch(id, &directory, node, &batch, now);
+            }
         }
     }
 

@@ -1,15 +1,17 @@
 //! Sends, answers and passes on the broadcasts of [`crate::search`].
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, slice::from_ref, sync::Arc};
 
 use super::{Gateway, candidate::send_evidence};
 use crate::{
-    Broadcast, BroadcastBatch, Message, NameCheckAnswer, NodeId, SearchResult, SearchTarget,
-    VolumeId, VolumeLocation, context::Context,
+    Broadcast, BroadcastBatch, Message, NodeId, SearchResult, SearchTarget, VolumeId,
+    VolumeLocation, context::Context,
 };
 
 /// A standalone frontend asks this many connected hosts to search, and one other.
 const CONNECTED_HOST_COUNT: usize = 2;
+/// The batches of at least 6 s.
+const MAX_EARLY_BATCH_COUNT: usize = 64;
 
 impl Gateway {
     pub(super) fn advance_broadcasts(&mut self) {
@@ -44,12 +46,28 @@ impl Gateway {
         if let Some(batch) = self.broadcast_graph.take_batch(context.now) {
             self.answer_broadcasts(&batch);
             self.answer_broadcast_checks(&batch);
+            if !self.shards.are_all_open()
+                && self.context.is_starting()
+                && self.early_broadcasts.len() < MAX_EARLY_BATCH_COUNT
+                && batch.iter().any(|(broadcast, _)| broadcast.checks.is_some())
+            {
+                self.early_broadcasts.push(batch);
+            }
         }
         let context = &mut self.context;
         for (node, message) in
             self.broadcast_graph.build_messages(context.id, &context.directory, context.now)
         {
             context.send(node, message);
+        }
+    }
+
+    /// A disk that has just opened may hold a rival of a name whose check has passed this host.
+    pub(super) fn answer_early_broadcasts(&mut self) {
+        let batches = std::mem::take(&mut self.early_broadcasts);
+        batches.iter().for_each(|batch| self.answer_broadcast_checks(batch));
+        if !self.shards.are_all_open() {
+            self.early_broadcasts = batches;
         }
     }
 
@@ -111,13 +129,11 @@ impl Gateway {
 
     fn answer_broadcast_checks(&mut self, batch: &BroadcastBatch) {
         let checks = batch.iter().flat_map(|(broadcast, _)| broadcast.list_checks());
-        let host_count = self.context.directory.get_catalog().hosts.len();
-        for (check, rival) in self.find_conflicts(checks) {
+        for conflict @ (check, ..) in &self.find_conflicts(checks) {
             for (broadcast, _) in batch.iter().filter(|(it, _)| it.list_checks().contains(check)) {
                 let Some((requester, _)) = broadcast.checks else { continue };
-                let conflicts = vec![(check.clone(), rival.clone())];
-                let answer = NameCheckAnswer { requester, token: None, conflicts, host_count };
-                self.context.send(broadcast.origin, Message::NamesChecked(answer));
+                let answer = self.build_check_answer(requester, None, from_ref(conflict));
+                self.context.send(broadcast.origin, answer);
             }
         }
     }

@@ -48,6 +48,8 @@ pub(crate) struct Candidate {
     phase_started_at: Duration,
     backoff: Backoff,
     is_refused: bool,
+    /// A pre-vote of a new volume can overtake a member's activation, and is then repeated at once.
+    may_repeat_early: bool,
 }
 
 /// What a quorum of promises determines. None of it is committed until a quorum has stored it.
@@ -80,6 +82,7 @@ impl Candidate {
             phase_started_at: context.now,
             backoff: Backoff::default(),
             is_refused: !context.settings.supports_config(config),
+            may_repeat_early: config.version == ConfigVersion::default(),
         }
     }
 
@@ -90,9 +93,11 @@ impl Candidate {
             && match self.phase {
                 Phase::PreVote { .. } => {
                     // An invited node that finds no quorum this quickly would be a poor controller.
-                    is_election_due
-                        || (self.handover_from.is_some()
-                            && elapsed < context.settings.failure_timeout)
+                    let timeout = match context.is_in_restart_storm() {
+                        true => PREPARE_TIMEOUT / 2,
+                        false => context.settings.failure_timeout,
+                    };
+                    is_election_due || (self.handover_from.is_some() && elapsed < timeout)
                 }
                 // A quorum that lacks an unreadable entry would lack it under a new epoch too, and
                 // each new promise fails a `qvol volume recover` that is being confirmed.
@@ -128,6 +133,14 @@ impl Candidate {
         let members = self.config.get_members().chain(omitted);
         for member in members.filter(|member| self.get_promise(*member).is_none()) {
             context.send_to_replica(self.config.volume, self.epoch, member, request.clone());
+        }
+    }
+
+    /// Call this after answering a [`Message::Locate`], with which a pending replica answers a pre-vote.
+    pub fn repeat_first_pre_vote(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.may_repeat_early) && self.epoch.number == 0 {
+            self.backoff.reset();
+            self.retransmit(context);
         }
     }
 
@@ -348,7 +361,10 @@ impl Candidate {
         } else if !self.is_failover {
             "handover"
         } else {
-            config.failover_streak = config.failover_streak.saturating_add(1);
+            // The streak delays the return of a displaced controller, and a restart in place displaces none.
+            let is_restart = previous_epoch.node == self.epoch.node
+                && previous_epoch.incarnation != self.epoch.incarnation;
+            config.failover_streak = config.failover_streak.saturating_add((!is_restart).into());
             "failover"
         };
         let host = context.directory.get_host_name(context.id);

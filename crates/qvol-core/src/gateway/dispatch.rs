@@ -71,8 +71,14 @@ impl Gateway {
             Message::FailOver(config) => self.handle_takeover_request(from, config, true),
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, &heartbeat),
             Message::Locate(volume) => {
+                self.deferred_elections.record_query(from, volume, context.now);
                 self.send_to_holders(volume, &message);
                 self.send_location(from, volume);
+                if let Some(candidate) =
+                    self.candidates.get_mut(&volume).filter(|_| from != self.context.id)
+                {
+                    candidate.repeat_first_pre_vote(&mut self.context);
+                }
             }
             Message::ReplicaAllocated { volume, token, result } => {
                 if let Some(controller) = self.controllers.get_mut(&volume) {
@@ -104,6 +110,9 @@ impl Gateway {
             }
             Message::ToFrontend(address, _) => context.send(address.session.frontend, message),
             Message::ForwardedStamps(stamps) => self.record_forwarded_stamps(stamps),
+            Message::FrontendStatus(status) => {
+                self.frontend_statuses.record_status(from, status, context.now)
+            }
             Message::ControllerStatus(status) => self.record_controller_status(from, *status),
 
             Message::GetCatalogPage(first_name) => self.answer_page_request(from, first_name),
@@ -298,5 +307,6 @@ impl Gateway {
             self.frontend.mark_dirty(volume);
             self.advance_calls(Some(volume));
         }
+        self.reclaim_controller(&location);
     }
 }

@@ -1,6 +1,10 @@
 //! Heartbeats between hosts, and the exchange of catalogs that they trigger.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    time::Duration,
+};
 
 use super::Gateway;
 use crate::{
@@ -24,6 +28,9 @@ const MAX_CONTACTED_HOST_COUNT: usize = 30;
 /// of them, so this holds a frontend to 1,000 volumes a second.
 const COMPARISON_DELAY_PER_VOLUME: Duration = Duration::from_millis(1);
 
+/// In a restart storm, a heartbeat and its witness report take up to this long.
+const STORM_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Gossip {
     pulled_at: Option<Duration>,
@@ -37,6 +44,18 @@ pub(super) struct Gossip {
     /// The stamps and host digest that heartbeats carry, and when either last changed.
     state: (Vec<Stamp>, u64),
     state_changed_at: Duration,
+    /// While this host starts, when each host was last sent a heartbeat with the present disks.
+    heartbeat_sent_at: BTreeMap<NodeId, Duration>,
+}
+
+impl Gossip {
+    /// The heartbeats on the way to `node`, or to any node for `None`, are lost or outdated.
+    pub fn forget_heartbeats(&mut self, node: Option<NodeId>) {
+        match node {
+            Some(node) => _ = self.heartbeat_sent_at.remove(&node),
+            None => self.heartbeat_sent_at.clear(),
+        }
+    }
 }
 
 /// Spreads the peers over `round_count` rounds. Messages of one round to one peer share a packet.
@@ -72,9 +91,15 @@ impl Gateway {
             IDLE_LEASE_ROUNDS
         };
         for node in peers.iter().filter(|node| is_turn_of(**node, rounds, round_count)) {
-            if !self.context.peers.take_skipped_heartbeat(*node) || !self.context.is_overloaded {
+            let may_skip = self.context.peers.take_skipped_heartbeat(*node)
+                || (self.gossip.heartbeat_sent_at.contains_key(node)
+                    && !self.broadcast_graph.is_link_up(*node));
+            if !may_skip || !self.context.is_overloaded {
                 self.send_heartbeat(*node);
             }
+        }
+        if !self.context.is_starting() {
+            self.gossip.forget_heartbeats(None);
         }
         let context = &mut self.context;
         if peers.len() < MIN_PEER_COUNT
@@ -105,11 +130,30 @@ impl Gateway {
         }
     }
 
-    pub(super) fn send_heartbeat(&mut self, node: NodeId) {
+    /// Sends a heartbeat out of turn, unless one is most likely still on its way.
+    pub(super) fn send_extra_heartbeat(&mut self, node: NodeId) {
+        let sent_at = self.gossip.heartbeat_sent_at.get_mut(&node);
+        if let Some(sent_at) = sent_at.filter(|_| self.context.is_in_restart_storm()) {
+            // It waits in the link's queue.
+            if !self.broadcast_graph.is_link_up(node) {
+                *sent_at = self.context.now;
+            }
+            if self.context.get_elapsed(*sent_at) < STORM_HEARTBEAT_TIMEOUT {
+                return;
+            }
+        }
+        self.send_heartbeat(node);
+    }
+
+    fn send_heartbeat(&mut self, node: NodeId) {
         if !self.is_host() {
             return;
         }
         let context = &mut self.context;
+        // Without an address, the transport drops the message and reports no failure.
+        if context.is_starting() && context.directory.get_catalog().hosts.contains_key(&node) {
+            self.gossip.heartbeat_sent_at.insert(node, context.now);
+        }
         let disks = self.shards.list_heartbeats(node);
         let is_known = !disks.is_empty() && disks.iter().all(|disk| disk.is_checked);
         let usable_disks = self.shards.list_usable_disks(context);
@@ -137,7 +181,7 @@ impl Gateway {
         if node == self.context.id {
             return;
         }
-        self.send_heartbeat(node);
+        self.send_extra_heartbeat(node);
         if !self.is_host() || self.context.peers.get_load(node).is_none() {
             self.pull_catalog(node);
         }
@@ -200,7 +244,7 @@ impl Gateway {
         }
         // A leftover replica names hosts that no longer share a volume with its own.
         if heartbeat.is_to_peer && !context.peers.contains(from) {
-            self.send_heartbeat(from);
+            self.send_extra_heartbeat(from);
         }
         if ![self.context.directory.get_host_digest(), self.gossip.pulled_digest]
             .contains(&heartbeat.host_digest)

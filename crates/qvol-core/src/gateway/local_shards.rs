@@ -238,6 +238,13 @@ impl LocalShards {
         view.is_some_and(|it| it.disk.images.iter().any(|status| status.is_copy_of(image)))
     }
 
+    pub fn list_image_holders(&self) -> BTreeSet<(crate::ImageId, NodeId)> {
+        let summaries = self.list_views().flat_map(|(_, view)| view.list_summaries());
+        let configs = summaries.filter_map(|it| it.status.config.as_ref());
+        let clones = configs.filter_map(|it| Some((it.image.as_ref()?.get_id(), &it.voters)));
+        clones.flat_map(|(id, voters)| voters.iter().map(move |it| (id, it.node))).collect()
+    }
+
     /// Returns the disks that admit a replica if it fits, each with its space, provisioned bytes and replica count.
     pub fn list_usable_disks(
         &self,
@@ -302,6 +309,11 @@ impl LocalShards {
 
     pub fn get_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
         self.list_summaries().filter_map(|summary| summary.status.config.as_ref())
+    }
+
+    /// Returns the volume of each replica that has a controller.
+    pub fn list_served_volumes(&self) -> impl Iterator<Item = VolumeId> {
+        self.list_summaries().filter(|it| it.lease_expiry.is_none()).map(|it| it.status.volume)
     }
 
     /// Returns what this host's replicas and tombstones say about `volume`.

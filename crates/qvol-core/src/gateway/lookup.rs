@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use super::Gateway;
 use crate::{
-    CallError, CloseKind, ConnectionId, Event, NameAnswer, NameCheck, NodeId, NumberedConnection,
-    OpenError, Reply, SearchResult, SnapshotSelector, StoredName, TenantId, VolumeId,
-    VolumeLocation, VolumeSelector,
+    CallError, CloseKind, ConnectionId, Event, NameAnswer, NodeId, NumberedConnection, OpenError,
+    Reply, SearchResult, SnapshotSelector, StoredName, TenantId, VolumeId, VolumeLocation,
+    VolumeSelector,
     gateway::resolution::{QueryBudget, Resolution, ResolutionResult},
 };
 
@@ -93,8 +93,8 @@ impl Lookups {
         });
     }
 
-    pub fn record_rival(&mut self, check: &NameCheck, rival: &VolumeLocation) {
-        self.update_resolutions(&check.name, |it| it.record_rival(check.volume, rival.clone()));
+    pub fn record_rival(&mut self, name: &str, rival: &VolumeLocation, is_cached: bool) {
+        self.update_resolutions(name, |it| it.record_rival(rival.clone(), is_cached));
     }
 
     pub fn record_link_failure(&mut self, node: NodeId) {

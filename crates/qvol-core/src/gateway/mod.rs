@@ -9,6 +9,7 @@ mod creators;
 mod disk_changes;
 mod dispatch;
 pub(crate) mod frontend;
+mod frontend_statuses;
 mod gossip;
 mod host_status;
 mod image_calls;
@@ -20,12 +21,13 @@ mod name_queries;
 mod overload;
 mod path_faults;
 mod publications;
-mod rendezvous;
+pub(crate) mod rendezvous;
 mod resolution;
 mod restart;
 mod shard_calls;
 mod shard_updates;
 mod standalone_controllers;
+mod startup_elections;
 mod tenants;
 mod timers;
 
@@ -138,6 +140,7 @@ pub struct Gateway {
     may_run_controllers: bool,
     published_statuses: PublishedStatuses,
     candidates: BTreeMap<VolumeId, Candidate>,
+    deferred_elections: startup_elections::DeferredElections,
     lookups: Lookups,
     name_checks: NameChecks,
     creators: creators::Creators,
@@ -146,12 +149,17 @@ pub struct Gateway {
     publications: publications::Publications,
     gossip: Gossip,
     broadcast_graph: BroadcastGraph,
+    /// The batches with name checks that came before the disks had opened.
+    early_broadcasts: Vec<crate::BroadcastBatch>,
     timers: Timers,
     duplicate_peers: Vec<NodeId>,
     incompatible_peers: Vec<crate::IncompatiblePeer>,
     closed_listeners: Vec<ClosedListener>,
     certificate_expiries: Vec<CertificateExpiry>,
     vm_names: Vec<(crate::ProcessId, String)>,
+    relayed_nodes: Vec<NodeId>,
+    instance: String,
+    frontend_statuses: frontend_statuses::FrontendStatuses,
     /// The seconds by which the wall clock has been set forward since the start.
     clock_step_seconds: i64,
     clock: Clock,
@@ -185,6 +193,8 @@ impl Gateway {
             may_run_controllers: preferred_controller == Some(id),
             published_statuses: PublishedStatuses::default(),
             candidates: BTreeMap::new(),
+            deferred_elections: Default::default(),
+            early_broadcasts: Vec::new(),
             lookups: Lookups::default(),
             name_checks: NameChecks::default(),
             creators: BTreeMap::new(),
@@ -199,6 +209,9 @@ impl Gateway {
             closed_listeners: Vec::new(),
             certificate_expiries: Vec::new(),
             vm_names: Vec::new(),
+            relayed_nodes: Vec::new(),
+            instance: String::new(),
+            frontend_statuses: Default::default(),
             clock_step_seconds: 0,
             clock: Clock::new(start_time),
         }
@@ -297,9 +310,10 @@ impl Gateway {
     /// A connection to `peer` was established, by either side; a seed is introduced this way.
     pub fn handle_link_up(&mut self, peer: Endpoint, channel: Channel) {
         if channel == Channel::Control {
-            self.broadcast_graph.record_link_change(peer.node, true, self.context.now);
             self.context.suspicions.record_connection(peer.node);
+            // First, so that a heartbeat that has waited for this link counts as just sent.
             self.introduce_host(peer.node);
+            self.broadcast_graph.record_link_change(peer.node, true, self.context.now);
         }
         for controller in self.controllers.values_mut() {
             controller.handle_link_change(&mut self.context, peer.node, channel, true);
@@ -312,6 +326,7 @@ impl Gateway {
             (Channel::Control, _) => {
                 self.broadcast_graph.record_link_change(peer.node, false, self.context.now);
                 self.lookups.record_link_failure(peer.node);
+                self.gossip.forget_heartbeats(Some(peer.node));
             }
             (Channel::Data, Part::Gateway) => return self.frontend.handle_link_change(peer.node),
             _ => {}
@@ -456,6 +471,16 @@ impl Gateway {
     /// Only sets what the status reports.
     pub fn set_vm_names(&mut self, names: Vec<(crate::ProcessId, String)>) {
         self.vm_names = names;
+    }
+
+    /// Only sets what the status reports.
+    pub fn set_relayed_nodes(&mut self, nodes: Vec<NodeId>) {
+        self.relayed_nodes = nodes;
+    }
+
+    /// Only sets [`crate::FrontendStatus::instance`].
+    pub fn set_instance(&mut self, instance: String) {
+        self.instance = instance;
     }
 
     /// Only sets what the status reports.

@@ -4,8 +4,8 @@
 //! the last answer. In a large one that would take a connection for each pair of hosts, so it is
 //! broadcast, only a host that knows another volume answers, and the round ends after a timeout.
 //!
-//! In a restart storm, a round is *early*: it starts before its volumes serve, so hosts may hold it
-//! as long as a search.
+//! On a starved host in a restart storm, a round is *early*: it starts long before its volumes serve, so
+//! hosts may hold it as long as a search.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,7 +30,7 @@ const REPEAT_INTERVAL: Duration = from_millis(150);
 /// A round that ended longer ago than this is repeated for a lookup that still needs it.
 const RESULT_LIFETIME: Duration = Duration::from_secs(1);
 const EARLY_RESULT_LIFETIME: Duration = Duration::from_secs(8);
-/// An early round takes up to about 5 s, and the next must end before its result expires.
+/// An early round takes about 5 s, and the next should end before its result expires.
 const EARLY_RENEWAL_AGE: Duration = Duration::from_secs(3);
 /// A standalone frontend has this many connected hosts broadcast for it, and one other.
 const CONNECTED_HOST_COUNT: usize = 2;
@@ -194,11 +194,12 @@ impl Gateway {
         }
     }
 
-    /// Returns the volumes of this host's replicas and listings that may own a name of `checks`.
+    /// Returns the volumes of this host's replicas and listings that may own a name of `checks`. The flag
+    /// is set for one of [`NameCheckAnswer::cached_volumes`].
     pub(super) fn find_conflicts<'a>(
         &self,
         checks: impl Iterator<Item = &'a NameCheck>,
-    ) -> Vec<(&'a NameCheck, VolumeLocation)> {
+    ) -> Vec<(&'a NameCheck, VolumeLocation, bool)> {
         let catalog = self.context.directory.get_catalog();
         let mut own_configs = Vec::from_iter(self.list_own_configs());
         own_configs.sort_unstable_by_key(|config| &config.name);
@@ -210,12 +211,15 @@ impl Gateway {
             let held = others.flat_map(|config| {
                 std::iter::once(VolumeLocation::from(&***config)).chain(config.name_owner.clone())
             });
+            let held = Vec::from_iter(held);
             let listed = catalog.list_locations(&check.name).filter(|it| it.volume != check.volume);
-            let found = held.chain(listed.cloned()).filter(|it| {
-                catalog.is_rival(check, it)
+            let is_shared = catalog.duplicates.contains_key(&check.name);
+            let is_cached = |volume| !is_shared && held.iter().all(|it| it.volume != volume);
+            let found = held.iter().chain(listed).filter(|it| {
+                catalog.is_rival(check, it.volume)
                     && self.context.routes.get(it.volume).is_none_or(|route| !route.is_deleted)
             });
-            conflicts.extend(found.map(|location| (check, location)));
+            conflicts.extend(found.map(|it| (check, it.clone(), is_cached(it.volume))));
         }
         conflicts
     }
@@ -224,15 +228,29 @@ impl Gateway {
         if checks.is_empty() {
             return;
         }
-        let conflicts = self.find_conflicts(checks.iter());
-        let answer = NameCheckAnswer {
-            requester: from,
-            // A disk that is not open may hold a rival.
-            token: self.shards.are_all_open().then_some(token),
-            conflicts: conflicts.into_iter().map(|(check, rival)| (check.clone(), rival)).collect(),
+        // A disk that is not open may hold a rival.
+        let token = self.shards.are_all_open().then_some(token);
+        let answer = self.build_check_answer(from, token, &self.find_conflicts(checks.iter()));
+        self.context.send(from, answer);
+    }
+
+    pub(super) fn build_check_answer(
+        &self,
+        requester: NodeId,
+        token: Option<u64>,
+        conflicts: &[(&NameCheck, VolumeLocation, bool)],
+    ) -> Message {
+        let cached = conflicts.iter().filter(|(.., is_cached)| *is_cached);
+        Message::NamesChecked(NameCheckAnswer {
+            requester,
+            token,
+            conflicts: conflicts
+                .iter()
+                .map(|(check, it, _)| ((*check).clone(), it.clone()))
+                .collect(),
+            cached_volumes: cached.map(|(_, it, _)| it.volume).collect(),
             host_count: self.context.directory.get_catalog().hosts.len(),
-        };
-        self.context.send(from, Message::NamesChecked(answer));
+        })
     }
 
     pub(super) fn handle_name_check_answer(&mut self, from: NodeId, answer: NameCheckAnswer) {
@@ -251,7 +269,8 @@ impl Gateway {
             self.pull_catalog(from);
         }
         for (check, rival) in answer.conflicts {
-            self.lookups.record_rival(&check, &rival);
+            let is_cached = answer.cached_volumes.contains(&rival.volume);
+            self.lookups.record_rival(&check.name, &rival, is_cached);
         }
     }
 }

@@ -113,8 +113,8 @@ pub(crate) struct Resolution {
     check: Option<(VolumeId, u64)>,
     /// The early round before that of `check`, whose result serves until it expires.
     previous_round: Option<u64>,
-    /// Each checked volume, with another that a host has named as a possible owner.
-    conflicts: BTreeSet<(VolumeId, VolumeId)>,
+    /// The volumes that a check has found, and whether only cached listings show them.
+    rivals: BTreeMap<VolumeId, bool>,
     /// The volume that has passed the check for the handshakes that are resolved again.
     checked_volume: Option<VolumeId>,
     lookup: NameLookup,
@@ -145,8 +145,8 @@ impl Resolution {
         !self.lookup.asked.is_empty() || self.lookup.store_asked_at.is_some()
     }
 
-    pub fn record_rival(&mut self, checked_volume: VolumeId, rival: VolumeLocation) {
-        self.conflicts.insert((checked_volume, rival.volume));
+    pub fn record_rival(&mut self, rival: VolumeLocation, is_cached: bool) {
+        *self.rivals.entry(rival.volume).or_insert(true) &= is_cached;
         self.add_hint(rival);
     }
 
@@ -160,7 +160,11 @@ impl Resolution {
         answer.locations.iter().for_each(|location| self.add_hint((&*location.config).into()));
     }
 
-    pub fn record_stored_name(&mut self, stored: StoredName, now: Duration) {
+    pub fn record_stored_name(&mut self, mut stored: StoredName, now: Duration) {
+        if let StoredName::Shared(locations) = stored {
+            stored = locations.first().cloned().map_or(StoredName::Absent, StoredName::Present);
+            locations.into_iter().for_each(|location| self.record_rival(location, false));
+        }
         if self.lookup.get_store_answer_time().is_none() {
             self.lookup.stored = Some((stored, now));
         }
@@ -272,25 +276,31 @@ impl Resolution {
                 context.searches.request_target(self.get_search_target(), now);
             }
         }
-        // A broadcast then takes seconds, which can pass while the volume elects its controller.
-        if context.is_in_restart_storm()
+        // After a restart, the broadcast's timeout can pass while the volume elects its controller.
+        let is_early = context.is_starved;
+        if context.is_starting()
+            && context.is_restarted
             && self.selector.id.is_none()
             && serving.is_empty()
             && context.directory.get_own_host().is_some()
             && NameChecks::is_broadcast(context)
             && let Some(&volume) = candidates.keys().next()
+            // A result that is not early expires soon, so it waits for the first member's answer.
+            && (is_early || context.routes.get(volume).is_some_and(|route| route.config.is_some()))
         {
             // Without the config's details, the hosts name more conflicts, and `has_other_owner` filters them.
             let name = self.selector.name.clone();
             let check = NameCheck { name, volume, created_unix_time: 0, predecessors: Vec::new() };
-            self.check_name(context, check, true, checks);
+            self.check_name(context, check, is_early, checks);
         }
         if let [config] = &serving[..]
             && !self.has_other_owner(context, config, candidates.keys())
         {
             let is_complete = self.selector.id.is_some()
                 || (self.check_name(context, (&**config).into(), false, checks)
-                    && !self.lookup.is_awaiting_host(now));
+                    // A direct round has asked these hosts too, and does not wait for a dead one.
+                    && ((self.check.is_some() && !NameChecks::is_broadcast(context))
+                        || !self.lookup.is_awaiting_host(now)));
             if is_complete {
                 return Some(Ok(config.clone()));
             }
@@ -299,7 +309,12 @@ impl Resolution {
             tracing::error!(name, ?volumes, "refusing a name that several volumes have");
             return Some(Err(OpenError::AmbiguousName));
         }
-        candidates.keys().for_each(|volume| context.ask_route(*volume));
+        for &volume in candidates.keys() {
+            match serving.iter().any(|config| config.volume == volume) {
+                true => context.reconfirm_route(volume),
+                false => context.ask_route(volume),
+            }
+        }
         None
     }
 
@@ -355,15 +370,16 @@ impl Resolution {
         candidates.any(|&other| {
             let source =
                 context.routes.get(other).and_then(|it| it.config.as_ref()?.recovered_from);
-            // The store decides, but a restore may have made it forget a newer volume.
-            let is_owner = |it: &VolumeLocation| {
-                catalog.is_rival(&config.into(), it)
-                    && (it.created_unix_time > config.created_unix_time
-                        || stored_owner != Some(config.volume))
-            };
-            let is_found_owner = self.conflicts.contains(&(config.volume, other))
-                && config.recovered_from != Some(other)
-                && self.found.get(&other).is_some_and(is_owner);
+            // The store supersedes a cached listing, as that host's next sync will. Nothing supersedes a replica.
+            let is_superseded = stored_owner == Some(config.volume)
+                && self
+                    .found
+                    .get(&other)
+                    .is_none_or(|it| it.created_unix_time <= config.created_unix_time);
+            let is_found_owner =
+                self.rivals.get(&other).is_some_and(|is_cached| !(*is_cached && is_superseded))
+                    && config.recovered_from != Some(other)
+                    && catalog.is_rival(&config.into(), other);
             is_found_owner || catalog.is_name_owned_by(config, stored_owner, other, source)
         })
     }
@@ -414,8 +430,9 @@ impl Resolution {
     fn ask_host(&mut self, context: &mut Context, node: NodeId) -> bool {
         let now = context.now;
         let asked_at = self.lookup.asked.get(&node).copied();
+        let interval = RETRANSMIT_INTERVAL + context.get_min_query_interval();
         let is_due = !self.lookup.answered.contains(&node)
-            && asked_at.is_none_or(|(_, last_at)| now >= last_at + RETRANSMIT_INTERVAL);
+            && asked_at.is_none_or(|(_, last_at)| now >= last_at + interval);
         if is_due {
             self.lookup.asked.insert(node, (asked_at.map_or(now, |(first_at, _)| first_at), now));
             // A tombstone is known by its id alone. Its answer precedes that of the name.

@@ -1,7 +1,12 @@
 //! A planned restart, in which the next process continues this one's sessions.
 
+use std::time::Duration;
+
 use super::{Gateway, frontend::SavedFrontend};
 use crate::{ConnectionId, NodeId};
+
+/// A disk that takes longer to open no longer keeps the controllers away.
+const MAX_RESUME_TIME: Duration = Duration::from_secs(2);
 
 /// What [`Gateway::cancel_restart`] must undo.
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +57,10 @@ impl Gateway {
     /// Call this before any other input, so that no controller is told that the clients have left.
     /// Restores nothing if `saved` is of another id or machine.
     pub fn restore_frontend(&mut self, saved: SavedFrontend) {
+        // A takeover would hold the requests again, while the start competes with it for the CPU.
+        if self.is_host() {
+            self.context.resuming_until = self.context.now + MAX_RESUME_TIME;
+        }
         self.frontend.restore(&mut self.context, saved);
     }
 

@@ -1,5 +1,7 @@
 //! Acts on the updates of the local shards, and sends them the gateway's.
 
+use std::time::Duration;
+
 use super::Gateway;
 use crate::{
     Endpoint, GatewayUpdate, Location, Message, NodeId, ShardUpdate, Slot, VolumeConfig,
@@ -15,16 +17,26 @@ impl Gateway {
         }
         context.is_restarted |= was_opening && self.shards.get_configs().next().is_some();
         self.lookups.is_dirty |= was_opening;
+        if was_opening && self.shards.list_unopened_slots().next().is_none() {
+            context.resuming_until = Duration::ZERO;
+        }
         update.incidents.into_iter().for_each(|incident| context.incidents.insert(incident));
         for (node, stamps) in update.witnesses {
             stamps.into_iter().for_each(|it| self.witnesses.record_stamp(node, it));
+        }
+        if was_opening && self.context.is_starting() {
+            self.defer_elections();
+        }
+        if was_opening {
+            self.gossip.forget_heartbeats(None);
+            self.answer_early_broadcasts();
         }
         if update.starts_whole_state {
             self.send_gateway_update(slot, self.witnesses.list_by_node());
         } else if update.has_next_page {
             self.send_gateway_update(slot, Vec::new());
         }
-        update.witness_requests.into_iter().for_each(|node| self.send_heartbeat(node));
+        update.witness_requests.into_iter().for_each(|node| self.send_extra_heartbeat(node));
     }
 
     /// Sends what has changed or, if `is_whole`, everything, which makes up for a lost update.
@@ -69,6 +81,10 @@ impl Gateway {
                 let config = config.unwrap_or_else(|| VolumeConfig::for_deletion(volume).into());
                 let location = Location { config, is_committed: true, has_controller: false };
                 self.send_to_holders(volume, &Message::Location(location));
+                continue;
+            }
+            // The query would end the other members' wait.
+            if self.deferred_elections.contains(volume) {
                 continue;
             }
             context.routes.add_hint(&VolumeLocation::from(&*config), context.now);

@@ -18,6 +18,7 @@ impl Gateway {
             Message::GetCatalog { .. }
             | Message::GetCatalogPage(_)
             | Message::Locate(_)
+            | Message::FrontendStatus(_)
             | Message::FindName { .. }
             | Message::FindStoredName { .. }
             | Message::CheckNames { .. }

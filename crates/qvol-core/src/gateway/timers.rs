@@ -18,6 +18,7 @@ use crate::{
 
 /// Invitations come from frontends, so their number needs a bound.
 const MAX_CANDIDATE_COUNT: usize = 1 << 16;
+const STARVED_SCHEDULING_DELAY: Duration = Duration::from_millis(50);
 /// From this scheduling delay on, volumes in use get a lease in every round even on an overloaded host.
 /// Only those leases show a member how late this host is, and so lengthen its failure timeout.
 const SEVERE_SCHEDULING_DELAY: Duration = Duration::from_millis(200);
@@ -49,7 +50,9 @@ impl Gateway {
         let (delay, peer_count) = (self.timers.scheduling_delay, self.context.peers.get_count());
         let is_overloaded = self.timers.overload.update(delay.get_mean(), peer_count, now);
         self.context.is_overloaded = is_overloaded;
-        self.timers.next_tick_at = now + get_tick_interval(is_overloaded);
+        self.context.is_starved = delay.get_mean() >= STARVED_SCHEDULING_DELAY;
+        // A standalone frontend's ticks start the probes of an early failover.
+        self.timers.next_tick_at = now + get_tick_interval(is_overloaded && self.is_host());
         let is_lease_due = now >= self.timers.next_lease_at;
         if self.is_host() {
             self.update_shards(false);
@@ -135,6 +138,7 @@ impl Gateway {
             } else {
                 self.forward_stamps(true)
             }
+            self.context.image_holders = self.shards.list_image_holders();
             self.remove_old_statuses();
             self.remove_expired_creators();
             self.shard_calls.remove_abandoned(&self.context);
@@ -150,12 +154,14 @@ impl Gateway {
 
     /// Starts the candidacies that are due, and ends those that no longer are.
     pub(super) fn run_elections(&mut self) {
+        self.expire_deferred_elections();
         let mut elections = self.shards.list_due_elections(&self.context);
         // A controller here that is still storing its takeover is not helped by a rival.
         elections.retain(|(config, _)| {
             self.controllers
                 .get(&config.volume)
                 .is_none_or(|controller| controller.get_epoch() < config.version.epoch)
+                && !self.deferred_elections.contains(config.volume)
         });
         for controller in
             self.controllers.values().filter(|controller| controller.needs_new_epoch(&self.context))
@@ -165,6 +171,9 @@ impl Gateway {
         let due: BTreeSet<VolumeId> = elections.iter().map(|(config, _)| config.volume).collect();
         self.candidates
             .retain(|volume, candidate| candidate.is_viable(&self.context, due.contains(volume)));
+        self.candidates
+            .keys()
+            .for_each(|it| self.context.routes.postpone_query(*it, self.context.now));
         for (config, handover_from) in elections {
             self.start_candidacy(&config, handover_from, handover_from.is_none());
         }

@@ -69,7 +69,9 @@ struct Path {
     relay_offset: usize,
     recheck: Option<Probe>,
     next_recheck_at: Duration,
+    /// Consecutive rechecks that have passed over `passed_recheck_relay`.
     passed_recheck_count: u32,
+    passed_recheck_relay: Option<NodeId>,
     used_at: Duration,
 }
 
@@ -262,7 +264,15 @@ impl PathSelector {
         let limit = (path.relay_round_trip.filter(|_| !path.is_impaired))
             .map_or(Duration::MAX, |relayed| (relayed * 2).max(SLOW_ROUND_TRIP / 2));
         if round_trip.is_none_or(|round_trip| round_trip > limit) {
-            return path.restart_rechecks(now);
+            // A relay that has failed too may recover before the direct path.
+            match path.route.relay.filter(|_| path.is_impaired && probe.relay.is_none()) {
+                None => path.restart_rechecks(now),
+                relay => path.recheck = Some(self.actions.start_probe(probe.peer, relay)),
+            }
+            return;
+        }
+        if std::mem::replace(&mut path.passed_recheck_relay, probe.relay) != probe.relay {
+            path.passed_recheck_count = 0;
         }
         path.passed_recheck_count += 1;
         if path.passed_recheck_count >= MIN_RECHECK_COUNT * path.faults.get_factor() {
@@ -310,9 +320,7 @@ impl PathSelector {
         {
             path.next_recheck_at = now + PROBE_INTERVAL;
             self.next_recheck_at = now + PROBE_INTERVAL / RECHECKS_PER_INTERVAL;
-            // If the direct path recovers first, the symptoms of the relay start a trial.
-            let relay = path.route.relay.filter(|_| path.is_impaired);
-            path.recheck = Some(self.actions.start_probe(*peer, relay));
+            path.recheck = Some(self.actions.start_probe(*peer, None));
         }
     }
 

@@ -175,6 +175,19 @@ fn a_lossy_relay_replaces_a_cut_path_but_not_a_lossy_one() {
 }
 
 #[test]
+fn a_path_whose_relay_has_failed_too_ends_its_fault_on_the_first_route_that_recovers() {
+    let relay = Some(NodeId(2));
+    for (direct_round_trip, expected_relay) in [(FAST, None), (None, relay)] {
+        let mut fixture = Fixture::new(3);
+        fixture.run(1000, Symptom::Stalled, |relay| relay.and(FAST));
+        fixture.run(5000, Symptom::Stalled, |_| None);
+        assert_eq!(fixture.selector.list_faults(), [PathFault { peer: PEER, relay: None }]);
+        fixture.run(7500, Symptom::Stalled, |relay| relay.map_or(direct_round_trip, |_| FAST));
+        assert_eq!(fixture.relay_history, [relay, expected_relay]);
+    }
+}
+
+#[test]
 fn a_starved_node_probes_seldom_and_leaves_a_slow_path_after_two_trials() {
     let mut fixture = Fixture::new(3);
     fixture.selector.set_scheduling_delay(from_millis(20));

@@ -146,7 +146,7 @@ pub struct VolumeConfig {
     /// The volume that `qvol volume recover` made this one from.
     pub recovered_from: Option<VolumeId>,
     /// Seconds since 1970 on the creating host's clock, or 0 for a volume from before 0.3.0. A later time
-    /// of another volume of this name refuses the plain name. An earlier one is no evidence.
+    /// in a cached listing refuses the plain name despite the store. An earlier one is no evidence.
     #[serde(default)]
     pub created_unix_time: u64,
     /// Volumes of this name that were deleted before this one was created, at most

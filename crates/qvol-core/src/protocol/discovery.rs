@@ -92,6 +92,9 @@ pub struct NameCheckAnswer {
     pub token: Option<u64>,
     /// The volumes that may own a name instead.
     pub conflicts: Vec<(NameCheck, VolumeLocation)>,
+    /// Those of `conflicts` that only the sender's cached catalog knows, as the sole volume of their name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cached_volumes: Vec<VolumeId>,
     /// How many hosts the sender knows.
     pub host_count: usize,
 }

@@ -127,6 +127,8 @@ pub enum Message {
     NamesChecked(crate::NameCheckAnswer),
     /// A standalone frontend asks a host to broadcast these for it.
     StartNameChecks(Vec<crate::NameCheck>),
+    /// A standalone frontend has its rendezvous hosts report this.
+    FrontendStatus(Arc<crate::FrontendStatus>),
 
     // These stay within a process. They come last, because the wire numbers the variants.
     #[serde(skip)]
@@ -245,6 +247,7 @@ impl Message {
             Self::CheckReplicas(replicas) | Self::ReplicasAbsent(replicas) => {
                 size_of_val(&**replicas)
             }
+            Self::FrontendStatus(status) => 256 * status.vm_names.len(),
             Self::GatewayUpdate(update) => 128 * update.witnesses.len(),
             Self::Catalog(page) => 128 * page.catalog.hosts.len() + 64 * page.catalog.volumes.len(),
             Self::CallReply {
@@ -279,6 +282,7 @@ impl Message {
                 | Self::FindName { .. }
                 | Self::FindStoredName { .. }
                 | Self::StartSearch(_)
+                | Self::FrontendStatus(_)
                 | Self::CheckNames { .. }
                 | Self::StartNameChecks(_)
         )

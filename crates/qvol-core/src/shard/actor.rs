@@ -240,12 +240,6 @@ impl<S: Storage> Shard<S> {
         }
     }
 
-    /// Writes and syncs a record, so that an idle disk whose writes fail or hang is reported.
-    pub fn probe_disk(&mut self) {
-        self.set.disk.save_node_record();
-        self.set.disk.request_watched_sync(self.context.now);
-    }
-
     /// Only makes the status report the disk as hung.
     pub fn set_probe_failure(&mut self, has_failed: bool) {
         self.set.disk.has_failed_probe = has_failed;

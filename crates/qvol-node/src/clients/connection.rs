@@ -1,6 +1,6 @@
 //! One NBD connection: its socket and buffers, and its passage from one phase to the next.
 
-use std::{io, time::Duration};
+use std::{io, mem, time::Duration};
 
 use mio::{Registry, Token};
 use qvol_core::{
@@ -8,12 +8,14 @@ use qvol_core::{
     flow::{MAX_LIGHT_BYTES, WorkBudget},
 };
 use qvol_nbd::{INPUT_CAPACITY, Input, Output, ProtocolError, Refusal};
+use qvol_transport::IoThreads;
 
 use super::{
     ExportPolicy,
     budget::Account,
     listener::Accepted,
     negotiation::{Description, Negotiation, Step, Target},
+    read_task::ReadTask,
     requests::{Departure, Requests, Wait},
     resets::{AddressPair, get_address_pair},
     stream::Stream,
@@ -22,6 +24,8 @@ use super::{
 
 /// The seconds that a client may keep a handshake waiting in total, or the close of its TLS session.
 const CLIENT_TIMEOUT_SECONDS: u32 = 10;
+/// Reading less takes about as long as passing it to an I/O thread.
+const MIN_TASK_BYTES: usize = 8 << 10;
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -73,7 +77,9 @@ pub struct Connection {
     /// `None` on the Unix socket.
     pub address_pair: Option<AddressPair>,
     pub turn: TurnState,
+    /// Is empty while `read_task` has it.
     pub input: Input,
+    read_task: Option<ReadTask>,
     /// `input` may hold a complete option or request, although the socket is drained.
     has_undecoded_input: bool,
     waited_seconds: u32,
@@ -105,6 +111,7 @@ impl Connection {
             turn: TurnState::default(),
             has_undecoded_input: !input.get_unread().is_empty(),
             input,
+            read_task: None,
             waited_seconds: 0,
         }
     }
@@ -131,6 +138,7 @@ impl Connection {
 
     /// Says what the end of a connection proves, before all its requests are answered.
     pub fn classify_close(&mut self) -> CloseKind {
+        self.finish_read_task();
         if self.get_requests().is_some_and(|it| it.session.has_queued_disconnect(&self.input)) {
             CloseKind::Disconnected
         } else {
@@ -149,6 +157,9 @@ impl Connection {
                 true
             }
             _ if self.turn.is_waiting => false,
+            _ if let Some(task) = &self.read_task => {
+                return if task.is_finished() { Readiness::Runnable } else { Readiness::Blocked };
+            }
             Phase::Negotiating(negotiation) => match negotiation.step {
                 Step::Options => self.output.is_empty() && has_input,
                 Step::OpenRequested => return Readiness::Blocked,
@@ -166,30 +177,78 @@ impl Connection {
         if is_runnable { Readiness::Runnable } else { Readiness::Idle }
     }
 
-    /// Reads and handles what the client has sent: once, and then while `budget` has room.
+    /// Reads and handles what the client has sent: once, and then while `budget` has room. Many small
+    /// writes are read by `io_threads` instead, and handled in a later call.
     pub fn receive(
         &mut self,
         node: &mut Gateway,
         policy: &ExportPolicy,
         budget: &mut WorkBudget,
+        mut io_threads: Option<&mut IoThreads>,
         now: Duration,
     ) -> Result<(), CloseReason> {
-        let mut has_turn = true;
+        if self.read_task.as_ref().is_some_and(|task| !task.is_finished()) {
+            return self.check_hangup(node);
+        }
+        let (mut has_turn, previous_bytes) = (true, self.turn.received_bytes);
         self.turn.start_turn();
+        if let Some(received_bytes) = self.finish_read_task() {
+            has_turn = self.charge_read(received_bytes, budget);
+        }
         loop {
             self.check_hangup(node)?;
-            let needs_input = self.decode_input(node, policy, now)?;
-            if !(needs_input && has_turn && self.stream.is_readable()) {
+            if !(self.decode_input(node, policy, now)? && self.stream.is_readable()) {
+                return Ok(());
+            }
+            let is_streaming = previous_bytes.max(self.turn.received_bytes) >= MIN_TASK_BYTES;
+            let io_threads = io_threads.as_deref_mut().filter(|_| is_streaming);
+            if io_threads.is_some_and(|it| self.start_read_task(it)) || !has_turn {
                 return Ok(());
             }
             let received_bytes = self.stream.receive(self.input.get_receive_buffer())?;
-            budget.charge_call(received_bytes);
-            self.turn.received_bytes += received_bytes;
-            if let Phase::Serving(requests) = &mut self.phase {
-                requests.has_client_progress |= received_bytes > 0;
-            }
-            has_turn = budget.has_room();
+            has_turn = self.charge_read(received_bytes, budget);
         }
+    }
+
+    /// Returns whether `budget` has room for another.
+    fn charge_read(&mut self, received_bytes: usize, budget: &mut WorkBudget) -> bool {
+        budget.charge_call(received_bytes);
+        self.turn.received_bytes += received_bytes;
+        if let Phase::Serving(requests) = &mut self.phase {
+            requests.has_client_progress |= received_bytes > 0;
+        }
+        budget.has_room()
+    }
+
+    /// Returns false if the connection has to be read here. A large payload needs no copy anyway.
+    fn start_read_task(&mut self, io_threads: &mut IoThreads) -> bool {
+        let Some(requests) = self.get_requests() else { return false };
+        let write_bytes =
+            requests.session.get_partial_write_bytes().unwrap_or(requests.last_write_bytes);
+        if write_bytes >= MAX_LIGHT_BYTES
+            || self.is_closing()
+            || self.stream.has_hung_up()
+            || self.stream.is_encrypted()
+        {
+            return false;
+        }
+        let payload_bytes = requests.session.get_remaining_payload_bytes(&self.input);
+        let (socket, input) = (self.stream.start_reception(), mem::take(&mut self.input));
+        self.read_task = Some(ReadTask::start(io_threads, socket, input, payload_bytes));
+        true
+    }
+
+    /// Takes the input back from any task, and returns the bytes that it has received.
+    pub fn finish_read_task(&mut self) -> Option<usize> {
+        let read = self.read_task.take()?.finish();
+        (self.input, self.has_undecoded_input) = (read.input, true);
+        if let Phase::Serving(requests) = &mut self.phase {
+            requests.payloads = read.payloads;
+        }
+        if read.reception.is_none() {
+            self.stream.cancel_reception();
+        }
+        Some(self.stream.finish_reception(read.reception?))
     }
 
     /// Ends a connection whose client has hung up, unless requests before an NBD_CMD_DISC remain.
@@ -197,8 +256,11 @@ impl Connection {
     /// Without NBD_CMD_DISC no further request starts: the kernel's client abandons one connection
     /// that way, and repeats its requests on another of the same group.
     pub fn check_hangup(&mut self, node: &mut Gateway) -> Result<(), CloseReason> {
+        if !self.stream.has_hung_up() {
+            return Ok(());
+        }
+        self.finish_read_task();
         let requests = match &mut self.phase {
-            _ if !self.stream.has_hung_up() => return Ok(()),
             Phase::Negotiating(negotiation) if negotiation.step == Step::Aborted => return Ok(()),
             Phase::Negotiating(_) => return Err(CloseReason::Disconnected),
             Phase::Serving(requests) => requests,

@@ -7,6 +7,7 @@ mod export_name;
 mod identity;
 mod listener;
 mod negotiation;
+mod read_task;
 mod requests;
 mod resets;
 mod restart;
@@ -34,7 +35,7 @@ use qvol_core::{
     OpenedVolume, Peer, VolumeId, flow::WorkBudget,
 };
 use qvol_nbd::Refusal;
-use qvol_transport::credentials::Credentials;
+use qvol_transport::{IoThreads, credentials::Credentials};
 use rustix::net::sockopt;
 use rustls::ServerConfig;
 use slab::Slab;
@@ -107,7 +108,7 @@ pub struct Clients {
     metrics: LoopMetrics,
 }
 
-// SAFETY: Only the `Rc`s of the budget and of the sockets keep this from being derived. This module
+// SAFETY: Only the `Rc`s of the budget keep this from being derived. This module
 // creates them and lets none out, so all clones of each change threads together.
 #[allow(unsafe_code)]
 unsafe impl Send for Clients {}
@@ -199,7 +200,12 @@ impl Clients {
     }
 
     /// Gives the node the input of each scheduled connection.
-    pub fn receive(&mut self, node: &mut Gateway, now: Duration) {
+    pub fn receive(
+        &mut self,
+        node: &mut Gateway,
+        mut io_threads: Option<&mut IoThreads>,
+        now: Duration,
+    ) {
         self.needs_poll = false;
         if self.is_accepting {
             self.accept_connections(node);
@@ -211,7 +217,13 @@ impl Clients {
             connection.turn.has_had_turn = false;
             let is_runnable = connection.get_readiness() == Readiness::Runnable;
             if is_runnable && turns.is_light(connection) {
-                return connection.receive(node, policy, &mut WorkBudget::new_exhausted(), now);
+                return connection.receive(
+                    node,
+                    policy,
+                    &mut WorkBudget::new_exhausted(),
+                    None,
+                    now,
+                );
             }
             if is_runnable {
                 turns.enqueue(index, connection);
@@ -224,7 +236,9 @@ impl Clients {
         {
             self.schedule(index);
             let connection = &mut self.connections[index];
-            if let Err(reason) = connection.receive(node, &self.policy, &mut budget, now) {
+            if let Err(reason) =
+                connection.receive(node, &self.policy, &mut budget, io_threads.as_deref_mut(), now)
+            {
                 self.close_connection(index, &reason, node);
             }
         }

@@ -1,10 +1,10 @@
 //! The requests of one connection, from their admission to their replies.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use qvol_core::{
-    BLOCK_SIZE, ConnectionId, Gateway, IoError, IoReply, IoRequest, LoopMetrics, RequestMetrics,
-    Segment, SnapshotId, VolumeId, flow::MAX_LIGHT_BYTES,
+    BLOCK_BYTES, BLOCK_SIZE, BlockData, ConnectionId, Gateway, IoError, IoReply, IoRequest,
+    LoopMetrics, RequestMetrics, Segment, SnapshotId, VolumeId, flow::MAX_LIGHT_BYTES,
 };
 use qvol_nbd::{
     Command, Context, Decoded, Errno, Extent, Input, Output, ProtocolError, ReadSegment, Request,
@@ -104,6 +104,9 @@ pub struct Requests {
     pub departure: Departure,
     /// A planned restart waits for the pending requests, so no other starts.
     pub is_paused: bool,
+    /// Those of the next writes in the input, if a task has computed their checksums.
+    pub payloads: VecDeque<BlockData>,
+    pub last_write_bytes: usize,
     /// Keyed by the cookie given to the node, because a client may reuse its own.
     pending: Slab<PendingRequest>,
     /// The charges of the pending requests and of the one being received.
@@ -137,6 +140,8 @@ impl Requests {
             wait: Wait::Input,
             departure: Departure::None,
             is_paused: false,
+            payloads: VecDeque::new(),
+            last_write_bytes: 0,
             pending: Slab::new(),
             charged_bytes: partial_write_bytes.map_or(0, |it| it + REQUEST_OVERHEAD_BYTES),
             liveness_check: volume.map_or(LivenessCheck::Needless, |_| LivenessCheck::Due),
@@ -188,6 +193,7 @@ impl Requests {
     }
 
     pub fn count_second(&mut self) {
+        self.payloads = VecDeque::new();
         let charges = self.pending.iter().map(|(_, pending)| pending.charged_bytes);
         // The rest waits for the client: unsent replies, and a request that is partly received.
         let client_bytes = self.account.get_held_bytes().saturating_sub(charges.clone().sum());
@@ -291,7 +297,15 @@ impl Requests {
                 );
             }
             Command::Read => IoRequest::Read { offset, length },
-            Command::Write(data) => IoRequest::Write { offset, data },
+            Command::Write(data) => {
+                self.last_write_bytes = data.len();
+                match self.payloads.pop_front_if(|it| std::ptr::eq(&*it.bytes, &*data)) {
+                    Some(data) => {
+                        IoRequest::WriteBlocks { first_block: offset / BLOCK_BYTES, data }
+                    }
+                    None => IoRequest::Write { offset, data },
+                }
+            }
             Command::Discard => IoRequest::Zero { offset, length },
             Command::BlockStatus => pending
                 .build_status_query(&self.session, &self.status_window)

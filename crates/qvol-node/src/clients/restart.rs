@@ -161,7 +161,8 @@ impl Clients {
     }
 }
 
-fn save_connection((index, connection): (usize, Connection)) -> (SavedConnection, OwnedFd) {
+fn save_connection((index, mut connection): (usize, Connection)) -> (SavedConnection, OwnedFd) {
+    connection.finish_read_task();
     let Connection { stream, input, output, phase, target, .. } = connection;
     let phase = match phase {
         Phase::Negotiating(negotiation) => {

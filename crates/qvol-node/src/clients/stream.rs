@@ -3,7 +3,6 @@
 use std::{
     io::{self, BufRead, BufReader, ErrorKind, IoSlice, Read, Write},
     os::fd::{AsRawFd, OwnedFd},
-    rc::Rc,
     sync::Arc,
 };
 
@@ -28,7 +27,8 @@ const SEND_FLAGS: SendFlags = SendFlags::DONTWAIT.union(SendFlags::NOSIGNAL);
 
 #[derive(Clone)]
 struct Socket {
-    descriptor: Rc<OwnedFd>,
+    /// Shared only with a [`super::read_task::ReadTask`].
+    descriptor: Arc<OwnedFd>,
     /// A short read since the last event saves the call that would find the socket empty.
     is_drained: bool,
 }
@@ -94,7 +94,7 @@ impl Stream {
         Ok(Self {
             reader: BufReader::with_capacity(
                 0,
-                Socket { descriptor: Rc::new(socket), is_drained: false },
+                Socket { descriptor: Arc::new(socket), is_drained: false },
             ),
             tls: None,
             token,
@@ -116,7 +116,7 @@ impl Stream {
     }
 
     pub fn into_socket(self) -> (OwnedFd, PeerState) {
-        let socket = Rc::into_inner(self.reader.into_inner().descriptor);
+        let socket = Arc::into_inner(self.reader.into_inner().descriptor);
         (socket.expect("only `reader` holds the socket"), self.peer_state)
     }
 
@@ -227,24 +227,17 @@ impl Stream {
     /// 0 means that there are none now, or that the client has hung up.
     pub fn receive(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {
         let (old_length, has_hung_up) = (buffer.len(), self.has_hung_up());
-        let result = match &mut self.tls {
-            Some(tls) => {
-                if self.reader.capacity() == 0 {
-                    let socket = self.reader.get_ref().clone();
-                    self.reader = BufReader::with_capacity(TLS_READ_BYTES, socket);
-                }
-                // No further event reports the end of the stream, or data that came with it.
-                self.reader.get_mut().is_drained &= !has_hung_up;
-                receive_tls(tls, &mut self.reader, buffer)
-            }
-            None => {
-                let socket = self.get_socket();
-                let result = rustix::net::recv(socket, spare_capacity(buffer), RecvFlags::DONTWAIT);
-                // A short read has drained the socket, which saves the call that would say so.
-                self.is_readable = buffer.len() == buffer.capacity();
-                result.map(|(length, _)| length).map_err(io::Error::from)
-            }
+        let Some(tls) = &mut self.tls else {
+            self.is_readable = false;
+            return Ok(self.finish_reception(receive_plaintext(self.get_socket(), buffer)));
         };
+        if self.reader.capacity() == 0 {
+            let socket = self.reader.get_ref().clone();
+            self.reader = BufReader::with_capacity(TLS_READ_BYTES, socket);
+        }
+        // No further event reports the end of the stream, or data that came with it.
+        self.reader.get_mut().is_drained &= !has_hung_up;
+        let result = receive_tls(tls, &mut self.reader, buffer);
         let length = buffer.len() - old_length;
         match result {
             Ok(1..) => return Ok(length),
@@ -260,6 +253,31 @@ impl Stream {
         }
         self.is_readable = false;
         Ok(length)
+    }
+
+    /// Returns the socket for one [`receive_plaintext`] on another thread. Later events make the stream
+    /// readable again, and so does [`Self::cancel_reception`].
+    pub fn start_reception(&mut self) -> Arc<OwnedFd> {
+        self.is_readable = false;
+        self.reader.get_ref().descriptor.clone()
+    }
+
+    pub fn cancel_reception(&mut self) {
+        self.is_readable = true;
+    }
+
+    /// Records the `result` of [`receive_plaintext`], and returns what [`Self::receive`] would.
+    pub fn finish_reception(&mut self, result: io::Result<Reception>) -> usize {
+        match result {
+            Ok(Reception { length: 0, .. }) => self.record_hangup(true, false),
+            Ok(Reception { length, may_have_more }) => {
+                self.is_readable |= may_have_more;
+                return length;
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(error) => self.record_failure(&error),
+        }
+        0
     }
 
     /// Sends `output` until the socket is full, and then returns false. More than a light rest is sent
@@ -317,6 +335,18 @@ impl Stream {
             }
         }
     }
+}
+
+pub struct Reception {
+    length: usize,
+    /// A short read has drained the socket, which saves the call that would say so.
+    may_have_more: bool,
+}
+
+/// Appends received bytes within the spare capacity of `buffer`.
+pub fn receive_plaintext(socket: &OwnedFd, buffer: &mut Vec<u8>) -> io::Result<Reception> {
+    let (length, _) = rustix::net::recv(socket, spare_capacity(buffer), RecvFlags::DONTWAIT)?;
+    Ok(Reception { length, may_have_more: buffer.len() == buffer.capacity() })
 }
 
 /// Appends plaintext until `buffer` is full or [`TLS_READ_BYTES`] are reached, and returns the result

@@ -17,6 +17,8 @@ use crate::from_millis;
 
 /// The hosts that each placement chooses from, so that 6,000 hosts take no quadratic time.
 const CANDIDATE_COUNT: usize = 32;
+/// Within the catalog's limit for one create.
+const BATCH_SIZE: usize = 10_000;
 
 impl Fleet {
     /// Creates the volumes as `qvol volume create` does, and returns how long that took.
@@ -26,20 +28,25 @@ impl Fleet {
             size_bytes: VOLUME_BYTES,
             nodes: Vec::new(),
             image: None,
-            tenant: None,
+            ..VolumeSpec::default()
         };
-        let specs = (0..self.hosts.len() * VOLUMES_PER_HOST).map(build_spec).collect();
-        self.schedule_input(
-            self.get_time(),
-            0,
-            Delivery::Operation(Operation::CreateVolumes(specs)),
-        );
-        let duration = self.wait_until(from_millis(100), Duration::from_secs(700), |fleet| {
-            fleet.operation_result.is_some()
-        });
-        let Some(Ok(OperationReply::Created(results))) = self.operation_result.take() else {
-            panic!("creating the volumes failed");
-        };
+        let specs = Vec::from_iter((0..self.hosts.len() * VOLUMES_PER_HOST).map(build_spec));
+        let (mut duration, mut results) = (Duration::ZERO, Vec::new());
+        for batch in specs.chunks(BATCH_SIZE) {
+            let operation = Operation::CreateVolumes(batch.to_vec());
+            self.schedule_input(self.get_time(), 0, Delivery::Operation(operation));
+            duration += self.wait_until(from_millis(100), Duration::from_secs(700), |fleet| {
+                fleet.operation_result.is_some()
+            });
+            match self.operation_result.take() {
+                Some(Ok(OperationReply::Created(created))) => results.extend(created),
+                other => panic!(
+                    "after {} volumes and {duration:?}, in which the store listed {} keys, a create returned {other:?}",
+                    results.len(),
+                    self.store.listed_key_count
+                ),
+            }
+        }
         // Until every host has polled the store.
         self.run_for(Duration::from_secs(6));
         self.attach_guests(results.into_iter().map(|result| result.expect("a volume is created")));

@@ -22,10 +22,17 @@ pub(super) struct Thread {
     /// The one scheduled [`Task::Poll`] that counts.
     poll_at: Option<Duration>,
     busy_until: Duration,
-    /// Consecutive polls that had no input and left the deadline in the past.
+    /// Consecutive polls that had no input, answered no query and left the deadline in the past.
     idle_poll_count: u32,
     /// Keeps the messages from the other thread in order.
     last_arrival: Duration,
+}
+
+fn is_query_result(event: &Event) -> bool {
+    matches!(
+        event,
+        Event::Send { message: Message::FromReplica(_, ReplicaReply::QueryResult { .. }), .. }
+    )
 }
 
 impl World {
@@ -114,8 +121,10 @@ impl World {
             Part::Shard(slot) => self.poll_shard(node, slot, started_at, inputs),
         };
         let thread = self.get_thread(node, part).expect("a poll stops no process");
+        // A poll answers only a few of the reads that earlier inputs have queued.
+        let has_work = has_input || events.iter().any(is_query_result);
         thread.idle_poll_count =
-            if has_input || deadline > now { 0 } else { thread.idle_poll_count + 1 };
+            if has_work || deadline > now { 0 } else { thread.idle_poll_count + 1 };
         assert!(thread.idle_poll_count < MAX_IDLE_POLL_COUNT, "{part:?} of n{node} never sleeps");
 
         let summary = now.as_nanos() as u64 ^ (node as u64) << 48 ^ (events.len() as u64) << 40;

@@ -233,3 +233,23 @@ fn a_delete_is_refused_under_a_reader_that_found_no_room_for_its_record() {
     cluster.run_for(TIMEOUT);
     check_delete_is_refused(cluster);
 }
+
+#[test]
+fn a_tcp_guest_that_reconnects_right_after_its_frontends_crash_is_not_refused() {
+    for (node, next_node) in [(F, F), (F, B), (A, A), (A, D)] {
+        for delay_millis in [0, 80, 160, 240] {
+            let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+            let guest = start_writer(cluster, node, build_tcp_guest(1, 10));
+            cluster.run_for(from_millis(delay_millis));
+            stop_and_start_node(cluster, node, false);
+            cluster.reconnect_client(guest, next_node);
+            cluster
+                .run_until(TIMEOUT, |it| it.is_connected(guest) || it.get_refusal(guest).is_some());
+            assert_eq!(
+                cluster.get_refusal(guest),
+                None,
+                "n{node}, n{next_node}, {delay_millis} ms"
+            );
+        }
+    }
+}

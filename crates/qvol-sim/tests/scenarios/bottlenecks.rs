@@ -140,6 +140,23 @@ fn a_slow_member_is_not_skipped_while_another_is_down() {
     }
 }
 
+/// C takes somewhat less than the guest writes, and its credit would cover seconds of that.
+#[test]
+fn a_slow_members_backlog_costs_under_a_second_when_another_member_dies() {
+    for (slowdown, factor) in [(slow_link as Slowdown, 400), (slow_cpu, 200)] {
+        let (mut cluster, mut guests) = start_writer(Settings::default());
+        let load = Load { interval: from_millis(1), ..Load::random(Access::Fill, 4096, 64) };
+        guests[0].load = Some(load);
+        run_guests(&mut cluster, &mut guests, SECOND);
+        slowdown(&mut cluster, C, factor);
+        run_guests(&mut cluster, &mut guests, 8 * SECOND);
+        cluster.crash(B);
+        let wait = measure_longest_wait(&mut cluster, &mut guests, 4 * SECOND);
+        println!("the longest wait is {wait:?}");
+        assert!(wait < SECOND, "{wait:?}");
+    }
+}
+
 #[test]
 fn a_member_behind_a_slow_link_is_reported_and_replaced() {
     let settings = Settings { replace_delay: 8 * SECOND, ..Settings::default() };

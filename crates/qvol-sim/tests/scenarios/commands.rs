@@ -495,10 +495,9 @@ fn a_large_volume_recovered_from_a_corrupt_map_page_is_writable_within_10_s() {
     }
 }
 
-/// An expected failure. See `journal/bugs/undecided-delete-keeps-replicas.md`.
+/// The intact voter has the same state if a later controller dropped the deletion and took writes.
 #[test]
-#[should_panic(expected = "the deleted volume keeps its replicas")]
-fn a_delete_that_all_voters_have_stored_ends_although_two_are_then_in_doubt() {
+fn an_undecided_delete_keeps_the_replicas_until_two_voters_in_doubt_are_declared_exact() {
     let cluster = &mut Cluster::new(build_options(), 16 * 4096);
     let command = plan_command(cluster, A, DELETE_UNUSED);
     let members = [A, B, C].map(|node| cluster.get_member(node));
@@ -513,6 +512,11 @@ fn a_delete_that_all_voters_have_stored_ends_although_two_are_then_in_doubt() {
     cluster.remove_all_rules();
     cluster.restore_all();
     cluster.run_for(from_millis(60_000));
-    let is_removed = members.iter().all(|member| cluster.get_progress(*member).is_none());
-    assert!(is_removed, "the deleted volume keeps its replicas");
+    assert!(members.iter().all(|member| cluster.get_progress(*member).is_some()));
+    for node in [B, C] {
+        let boot_number = cluster.get_host_status(node).boot_number;
+        cluster.call_host(node, HostCall::DeclareCopyExact { boot_number }).unwrap();
+    }
+    let is_removed = |world: &World| members.iter().all(|it| world.get_progress(*it).is_none());
+    cluster.run_until(from_millis(60_000), is_removed);
 }

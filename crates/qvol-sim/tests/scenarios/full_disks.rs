@@ -171,6 +171,25 @@ fn a_discard_of_missed_data_fails_if_a_needed_member_has_no_reserve() {
 }
 
 #[test]
+fn a_discard_of_whole_extents_fails_too_if_a_needed_member_has_no_reserve() {
+    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
+    let cluster = &mut Cluster::new(options, 128 << 20);
+    let client = cluster.attach_writer(A);
+    cluster.write(client, X);
+    cluster.run_for(from_millis(5000));
+    fill_disks(cluster, &[C]);
+    let conditions =
+        DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
+    cluster.set_disk_conditions(C, conditions);
+    cluster.write(client, (64 << 20) / 4096);
+    cluster.cut_power(B);
+    cluster.run_for(from_millis(5000));
+    let discard = cluster.submit(client, Access::Zero, (64 << 20) / 512..(128 << 20) / 512);
+    check_no_space(cluster, discard);
+    cluster.check_success(client, Access::Zero, get_sectors(X));
+}
+
+#[test]
 fn a_large_discard_of_holes_is_logged_only_for_a_stale_full_member() {
     let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
     let cluster = &mut Cluster::new(options, 129 << 20);

@@ -46,6 +46,7 @@ mod slow_disk;
 mod slow_members;
 mod snapshots;
 mod stalls;
+mod startup_elections;
 mod takeover;
 mod tenants;
 mod third_copy;

@@ -149,6 +149,21 @@ fn a_name_check_waits_for_no_host_whose_link_has_failed_and_asks_it_again_once_i
 }
 
 #[test]
+fn a_dead_member_does_not_delay_a_lookup() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.wait_for_controller(A);
+    let name = cluster.get_config(VOLUME).name.clone();
+    cluster.crash(C);
+    cluster.run_for(from_millis(1000));
+    for _ in 0..10 {
+        let start_time = cluster.get_time();
+        resolve_name(&mut cluster, A, &name).unwrap();
+        let duration = cluster.get_time() - start_time;
+        assert!(duration < from_millis(20), "the lookup took {duration:?}");
+    }
+}
+
+#[test]
 fn an_uncommitted_deletion_does_not_block_a_handshake() {
     let mut cluster = Cluster::new(build_options(), 16 * 4096);
     cluster.wait_for_controller(A);

@@ -237,8 +237,7 @@ fn a_start_finds_a_running_witness_that_the_rolled_back_disk_does_not_name() {
     });
 }
 
-#[test]
-fn a_replaced_holder_is_kept_after_two_more_absent_voters_were_replaced() {
+fn check_holder_is_kept_after_more_replacements(count: usize) {
     run_divergent_scenario(7, |cluster| {
         let others = [D, E, 5, 6];
         let isolation = cluster.partition(&[B], &others);
@@ -247,7 +246,12 @@ fn a_replaced_holder_is_kept_after_two_more_absent_voters_were_replaced() {
         cluster.remove_rules(&isolation);
         replace_a_with_d(cluster);
         outlast_evidence_of_a(cluster, 30);
-        for (absent, incoming) in [(D, E), (E, 5)] {
+        for index in 0..count {
+            let [absent, incoming] = [index, index + 1].map(|it| others[it % others.len()]);
+            if index + 1 >= others.len() {
+                cluster.start_node(incoming);
+                cluster.run_for(TIMEOUT);
+            }
             cluster.cut_power(absent);
             cluster.restart(B);
             write_via(cluster, B, Y);
@@ -258,6 +262,16 @@ fn a_replaced_holder_is_kept_after_two_more_absent_voters_were_replaced() {
         assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged));
         assert_eq!(cluster.inspect_blocks(holder, 3), blocks);
     });
+}
+
+#[test]
+fn a_replaced_holder_is_kept_after_two_more_absent_voters_were_replaced() {
+    check_holder_is_kept_after_more_replacements(2);
+}
+
+#[test]
+fn a_replaced_holder_is_kept_after_its_archive_was_dropped() {
+    check_holder_is_kept_after_more_replacements(8);
 }
 
 /// `qvol volume recover` compares the promise that the operator saw.

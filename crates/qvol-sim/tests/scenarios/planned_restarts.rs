@@ -32,6 +32,21 @@ fn a_writer_keeps_its_connection_and_its_grant() {
 }
 
 #[test]
+fn the_controller_returns_once_the_disk_is_open_or_after_a_timeout() {
+    for (is_hung, expected_node) in [(false, A), (true, B)] {
+        run_scenario_with(build_options(), |cluster| {
+            let writer = start_writer(cluster, A, ClientIdentity::default());
+            assert!(cluster.restart_in_place(A));
+            cluster.set_shard_hung(A, is_hung);
+            cluster.write(writer, X);
+            cluster.run_for(from_millis(1000));
+            assert_eq!(cluster.get_controller(VOLUME), expected_node);
+            cluster.wait_for_controller(A);
+        });
+    }
+}
+
+#[test]
 fn a_late_write_stays_late() {
     run_scenario(|cluster| {
         let next = start_writer(cluster, B, PLAIN_TCP);

@@ -89,6 +89,20 @@ fn a_failed_controller_costs_at_most_2_s_and_the_controller_returns() {
 }
 
 #[test]
+fn a_restarted_node_replaces_its_own_controller_before_the_lease_ends() {
+    for node in [A, E] {
+        run_scenario_with(build_options(), |cluster| {
+            let client = cluster.attach_writer(node);
+            cluster.cut_power(node);
+            cluster.run_for(from_millis(100));
+            cluster.start_node(node);
+            let stall = cluster.time_write(client, X);
+            assert!(stall < from_millis(250), "{stall:?}");
+        });
+    }
+}
+
+#[test]
 fn a_flapping_link_causes_no_takeover_loop() {
     run_scenario(|cluster| {
         let client = cluster.attach_remote_writer();

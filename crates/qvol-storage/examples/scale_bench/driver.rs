@@ -111,6 +111,17 @@ impl Driver {
         });
     }
 
+    pub fn wait_for_rewriting(&mut self) {
+        /// Exceeds the pause after a burst. Ranges may remain, if the free space is too fragmented.
+        const IDLE_TIME: Duration = Duration::from_secs(15);
+        self.wait_for_checkpoint();
+        let mut last_count = None;
+        while last_count != Some(self.engine.get_disk().reads.request_count) {
+            last_count = Some(self.engine.get_disk().reads.request_count);
+            self.run_until(self.get_time() + IDLE_TIME);
+        }
+    }
+
     fn advance_version(&mut self, replica: ReplicaId, step: u64) -> LogIndex {
         self.versions[replica.0 as usize] += step;
         self.versions[replica.0 as usize]

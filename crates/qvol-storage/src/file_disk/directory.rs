@@ -109,7 +109,6 @@ impl Directory {
         OpenError::Directory { path: self.path.clone(), action, cause }
     }
 
-    /// Whether Linux sends the device no flush, as with most drives that have power-loss protection.
     /// FUA is not enough: Linux uses it only for writes that change no metadata.
     pub fn is_write_through(&self) -> io::Result<bool> {
         if fstatfs(&self.handle)?.f_type == libc::TMPFS_MAGIC {
@@ -342,10 +341,17 @@ pub fn open_directory(parent: impl AsFd, name: &str) -> io::Result<File> {
     open_entry(parent, name, OFlags::RDONLY | OFlags::DIRECTORY)
 }
 
+/// Without `O_NOATIME`, a scrub of an idle disk writes the file system's journal, and one failed write
+/// shuts that down until a remount. Only the file's owner or root may set the flag.
 fn open_direct(directory: &File, name: &str, may_create: bool) -> io::Result<File> {
     let mut flags = OFlags::RDWR | OFlags::DIRECT;
     flags.set(OFlags::CREATE, may_create);
-    open_entry(directory, name, flags)
+    match open_entry(directory, name, flags | OFlags::NOATIME) {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::PERM) => {
+            open_entry(directory, name, flags)
+        }
+        result => result,
+    }
 }
 
 fn list_names(directory: &File) -> io::Result<Vec<String>> {
@@ -400,5 +406,16 @@ mod tests {
         assert!(other.try_lock().is_err());
         drop(directory);
         other.try_lock().unwrap();
+    }
+
+    #[test]
+    fn read_keeps_the_access_time() {
+        let temporary = tempfile::TempDir::new().unwrap();
+        let file = open_direct(&File::open(temporary.path()).unwrap(), PROBE_FILE, true).unwrap();
+        let mut block = Buffer::new(BLOCK_SIZE);
+        file.write_all_at(&block, 0).unwrap();
+        file.set_times(fs::FileTimes::new().set_accessed(std::time::UNIX_EPOCH)).unwrap();
+        file.read_exact_at(&mut block, 0).unwrap();
+        assert_eq!(file.metadata().unwrap().accessed().unwrap(), std::time::UNIX_EPOCH);
     }
 }

@@ -17,8 +17,8 @@ use slab::Slab;
 
 use super::{
     convert_error, convert_sync_error,
-    files::{MAX_IOVEC_COUNT, OpenFile},
     medium::Medium,
+    open_file::{MAX_IOVEC_COUNT, OpenFile},
     workers::Workers,
 };
 use crate::{DiskResult, FileId, Request, Response};
@@ -46,11 +46,11 @@ pub struct Ring {
     /// Those that were used. They stay open, so a request for one needs no lock.
     mapped_files: Vec<(FileId, Arc<OpenFile>)>,
     /// Keeps the directory locked while an operation may run.
-    files: Arc<Medium>,
+    files: Arc<dyn Medium>,
 }
 
 impl Ring {
-    pub fn new(event_fd: &OwnedFd, files: Arc<Medium>) -> io::Result<Self> {
+    pub fn new(event_fd: &OwnedFd, files: Arc<dyn Medium>) -> io::Result<Self> {
         let mut builder = IoUring::builder();
         builder.setup_cqsize(COMPLETION_QUEUE_LENGTH).setup_coop_taskrun().setup_taskrun_flag();
         // With deferred task work (Linux 6.1), a completion wakes the thread only through `event_fd`.
@@ -212,13 +212,12 @@ impl Operation {
             let timeout = self.timeout.insert(Box::new(duration.into()));
             return Some(opcode::Timeout::new(&raw const **timeout).build());
         }
-        let file = file?;
+        let file = file.filter(|file| !file.has_unsaved_length.load(Ordering::Acquire))?;
         let fd = types::Fd(file.handle.as_raw_fd());
         match &mut self.request {
             Request::Read { offset, buffer, .. } => {
                 self.expected_length = buffer.len();
-                // On a device, the next file follows this one's end.
-                let is_inside = *offset + buffer.len() as u64 <= file.get_length();
+                let is_inside = file.contains(*offset, buffer.len());
                 let length = u32::try_from(buffer.len()).ok().filter(|_| is_inside)?;
                 Some(
                     opcode::Read::new(fd, buffer.as_mut_ptr(), length)
@@ -228,7 +227,7 @@ impl Operation {
             }
             Request::Write { offset, buffers, is_durable, .. } => {
                 self.expected_length = buffers.iter().map(Bytes::len).sum();
-                let is_inside = *offset + self.expected_length as u64 <= file.get_length();
+                let is_inside = file.contains(*offset, self.expected_length);
                 let flags = if *is_durable { ReadWriteFlags::DSYNC.bits() } else { 0 };
                 if let [bytes] = &buffers[..] {
                     let length = u32::try_from(bytes.len()).ok().filter(|_| is_inside)?;

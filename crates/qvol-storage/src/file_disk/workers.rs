@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use super::{files::lock, medium::Medium};
+use super::{lock, medium::Medium};
 use crate::{DiskResult, Request};
 
 /// Exceeds the write-back's queue depth, so that a slow write-back leaves threads for the WAL and for reads.
@@ -25,7 +25,7 @@ struct Queue {
 }
 
 struct Shared {
-    files: Arc<Medium>,
+    files: Arc<dyn Medium>,
     event_fd: Arc<OwnedFd>,
     queue: Mutex<Queue>,
     queue_changed: Condvar,
@@ -64,7 +64,7 @@ impl Shared {
 pub struct Workers(Arc<Shared>);
 
 impl Workers {
-    pub fn new(files: Arc<Medium>, event_fd: Arc<OwnedFd>) -> Self {
+    pub fn new(files: Arc<dyn Medium>, event_fd: Arc<OwnedFd>) -> Self {
         Self(Arc::new(Shared {
             files,
             event_fd,

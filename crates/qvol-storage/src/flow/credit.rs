@@ -73,6 +73,11 @@ impl WalCredit {
         limit.saturating_sub(usage.appended).min(max_unsynced.saturating_sub(usage.unsynced))
     }
 
+    /// Whether the write-back has left bulk entries less than a batch.
+    pub fn is_exhausted(&self, usage: WalUsage) -> bool {
+        self.is_write_back_due && self.get_limit(usage) < usage.appended + self.batch_bytes
+    }
+
     /// Returns how many requests the write-back should have started at once.
     pub fn get_write_back_depth(&self, usage: WalUsage) -> usize {
         if self.device_state != DeviceState::Healthy {

@@ -158,6 +158,14 @@ impl<D: Disk> IoScheduler<D> {
         self.window.get_size(self.has_light_guest())
     }
 
+    /// Returns the size of a write that a light request may have to wait for, beyond those in flight.
+    /// A congested device may be short of operations, so its writes stay large.
+    pub fn get_room(&self) -> u64 {
+        let room = self.get_window().saturating_sub(self.in_flight_cost);
+        let is_healthy = self.get_device_state() == DeviceState::Healthy;
+        if self.has_light_guest() && is_healthy { room } else { u64::MAX }
+    }
+
     /// Returns the part of the window that staged payloads may take.
     pub fn get_staging_window(&self) -> u64 {
         self.window.get_staging_size(self.has_light_guest())

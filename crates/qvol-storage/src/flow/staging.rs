@@ -164,8 +164,8 @@ impl Stager {
     }
 
     /// Returns the write of the oldest waiting payload, with the waiting ones that follow it,
-    /// because each write flushes the device.
-    pub fn pop_write(&mut self) -> Option<(StagedWrite, Request)> {
+    /// because each write flushes the device. They merge only within `room` bytes.
+    pub fn pop_write(&mut self, room: u64) -> Option<(StagedWrite, Request)> {
         let is_waiting = |staged: &Staged| staged.stage == Stage::Waiting;
         let first_key = std::iter::from_fn(|| self.waiting_keys.pop_front())
             .find(|key| self.payloads.get(key).is_some_and(is_waiting))?;
@@ -182,7 +182,8 @@ impl Stager {
             let location = staged.placement.locate(key.replica, key.first_block);
             let is_adjacent =
                 key.first_block == next_block && location == (file, first_block + block_count);
-            if is_adjacent && length + key.length as u64 <= MAX_WRITE_BYTES && is_waiting(staged) {
+            let has_room = length == 0 || length + key.length as u64 <= room.min(MAX_WRITE_BYTES);
+            if is_adjacent && has_room && is_waiting(staged) {
                 length += key.length as u64;
                 staged.stage = Stage::Writing;
                 keys.push(*key);
@@ -234,7 +235,7 @@ mod tests {
                 let key = StagingKey::new(ReplicaId(1), first_block, &source);
                 stager.insert(key, source.clone(), source, side.into(), Priority::Bulk);
             }
-            let writes = std::iter::from_fn(|| stager.pop_write());
+            let writes = std::iter::from_fn(|| stager.pop_write(MAX_WRITE_BYTES));
             assert_eq!(Vec::from_iter(writes.map(|(write, _)| write.keys.len())), [2, 1]);
         }
     }

@@ -17,6 +17,10 @@ use qvol_core::{BLOCK_BYTES, ReplicaId, VolumeId, WalPosition};
 use rangemap::RangeSet;
 
 use super::{
+    allocator::{
+        group::{GROUP_BLOCKS, REGION_BLOCKS},
+        split_addresses,
+    },
     archive::ARCHIVE_ID,
     extensions::Extensions,
     map::page::PageId,
@@ -42,9 +46,12 @@ use crate::{
     wal::{Wal, WalPoint},
 };
 
-/// Bounds the time of one call, in ranges. Storing a group costs as much as [`GROUP_COST`] ranges.
-const MAX_CALL_COST: usize = 4096;
-const GROUP_COST: usize = 32;
+/// Bounds the time of one call, in changes of a region. Writers wait for a checkpoint with a deep queue,
+/// so each request of its depth adds [`DEPTH_COST`].
+const MIN_CALL_COST: usize = 512;
+const DEPTH_COST: usize = 12;
+/// Of looking up or storing a group.
+const GROUP_COST: usize = 8;
 /// The steps after the write-back take about as long as this many of its changes.
 const FINAL_CHANGE_COUNT: usize = 64;
 /// More failed writes than this show an outage of the device, and no bad sectors.
@@ -70,7 +77,8 @@ enum Stage {
     SyncingData(Box<WriteBack>),
     /// By group: the changes of usage that the allocator has not got yet.
     UpdatingGroups(BTreeMap<u64, Vec<(Range<Address>, bool)>>),
-    WritingGroups,
+    /// With the count of the pages whose writes have started.
+    WritingGroups(usize),
     SyncingGroups,
     /// The copies are written one after the other, so a crash tears at most one, and afterwards
     /// either one can be lost without harm.
@@ -85,24 +93,38 @@ enum Stage {
 struct PendingFrees {
     overlays: Vec<slab::IntoIter<Run>>,
     pages: Vec<(ReplicaId, PageId)>,
+    buffers: Vec<(u64, Bytes)>,
     holds: Vec<Range<Address>>,
 }
 
+fn count_regions(addresses: &Range<Address>) -> usize {
+    (addresses.end.div_ceil(REGION_BLOCKS) - addresses.start / REGION_BLOCKS) as usize
+}
+
 impl PendingFrees {
-    /// Returns whether nothing is left. A page leaves the cache before its address is reused.
-    fn release_some(&mut self, store: &mut Store) -> bool {
-        for _ in 0..MAX_CALL_COST {
+    /// Frees what only takes memory, for up to `max_cost`. Returns the cost that is left.
+    fn free_memory(&mut self, store: &mut Store, max_cost: usize) -> usize {
+        for cost in 0..max_cost {
             if let Some(runs) = self.overlays.last_mut() {
                 if runs.next().is_none() {
                     self.overlays.pop();
                 }
             } else if let Some((replica, id)) = self.pages.pop() {
                 store.map.remove_page(replica, id);
-            } else if let Some(addresses) = self.holds.pop() {
-                store.allocator.release(addresses);
-            } else {
-                return true;
+            } else if self.buffers.pop().is_none() {
+                return max_cost - cost;
             }
+        }
+        0
+    }
+
+    /// Returns whether nothing is left. A page leaves the cache before its address is reused.
+    fn release_some(&mut self, store: &mut Store, max_cost: usize) -> bool {
+        let mut remaining_cost = self.free_memory(store, max_cost);
+        while remaining_cost > 0 {
+            let Some(addresses) = self.holds.pop() else { return true };
+            remaining_cost = remaining_cost.saturating_sub(count_regions(&addresses));
+            store.allocator.release(addresses);
         }
         false
     }
@@ -288,7 +310,9 @@ impl Checkpointer {
                     return None;
                 }
                 // A failed sync may have lost the writes.
-                Stage::SyncingGroups => running.stage = Stage::WritingGroups,
+                Stage::WritingGroups(_) | Stage::SyncingGroups => {
+                    running.stage = Stage::WritingGroups(0)
+                }
                 _ => {}
             }
             running.queue_requests(self.next_copy);
@@ -365,10 +389,13 @@ impl Checkpointer {
                 running.frame =
                     self.encode_frame(&builder, wal, running.wal_point, &mut store.io_arena);
                 self.abandoning = self.abandoning.take().map(|_| (builder, running.wal_point));
-                Stage::WritingGroups
+                Stage::WritingGroups(0)
             }
-            Stage::WritingGroups => Stage::SyncingGroups,
-            Stage::SyncingGroups => Stage::WritingCopy { is_last: false },
+            Stage::WritingGroups(_) => Stage::SyncingGroups,
+            Stage::SyncingGroups => {
+                running.pending_frees.buffers = mem::take(&mut running.space_pages);
+                Stage::WritingCopy { is_last: false }
+            }
             Stage::WritingCopy { is_last: false } => {
                 self.next_copy ^= 1;
                 Stage::WritingCopy { is_last: true }
@@ -385,7 +412,8 @@ impl Checkpointer {
                 for addresses in self.closed[0].reservations.addresses.iter() {
                     // Before their release, after which a new payload may be unwritten at them.
                     store.unwritten_addresses.remove(addresses.clone());
-                    running.pending_frees.holds.push(addresses.clone());
+                    let parts = split_addresses(addresses.clone(), GROUP_BLOCKS);
+                    running.pending_frees.holds.extend(parts.map(|(_, part)| part));
                 }
                 Stage::Releasing
             }
@@ -421,6 +449,10 @@ fn build_content(
     builder
 }
 
+fn build_write(file: FileId, offset: u64, buffers: Vec<Bytes>, is_durable: bool) -> Request {
+    Request::Write { file, offset, buffers, is_durable }
+}
+
 impl Running {
     fn can_be_abandoned(&self) -> bool {
         matches!(self.stage, Stage::WritingBack(_) | Stage::SyncingData(_))
@@ -432,7 +464,7 @@ impl Running {
                 write_back.get_remaining_count() + self.in_flight_count + FINAL_CHANGE_COUNT
             }
             Stage::SyncingData(_) => FINAL_CHANGE_COUNT,
-            Stage::UpdatingGroups(_) | Stage::WritingGroups | Stage::SyncingGroups => {
+            Stage::UpdatingGroups(_) | Stage::WritingGroups(_) | Stage::SyncingGroups => {
                 FINAL_CHANGE_COUNT * 2 / 3
             }
             Stage::WritingCopy { .. } | Stage::Releasing => FINAL_CHANGE_COUNT / 3,
@@ -441,22 +473,11 @@ impl Running {
 
     /// Lists the requests of a stage that starts, or that is repeated.
     fn queue_requests(&mut self, next_copy: u8) {
-        let build_write = |file, offset, buffers, is_durable| Request::Write {
-            file,
-            offset,
-            buffers,
-            is_durable,
-        };
         self.queue = match &self.stage {
             Stage::SyncingData(write_back) => write_back
                 .get_changes()
                 .list_written_files()
                 .map(|file| Request::Sync { file })
-                .collect(),
-            Stage::WritingGroups => (self.space_pages.iter())
-                .map(|(offset, page)| {
-                    build_write(FileId::Space, *offset, vec![page.clone()], false)
-                })
                 .collect(),
             Stage::SyncingGroups if !self.space_pages.is_empty() => {
                 [Request::Sync { file: FileId::Space }].into()
@@ -476,6 +497,11 @@ impl Running {
     /// Works for a bounded time. Returns whether the stage is finished.
     fn advance_stage(&mut self, store: &mut Store, depth: usize) -> bool {
         self.is_waiting_for_group = false;
+        let max_cost = MIN_CALL_COST + depth * DEPTH_COST;
+        // This uses the time in which the last stages wait for the device.
+        if self.in_flight_count > 0 && !matches!(self.stage, Stage::Releasing) {
+            self.pending_frees.free_memory(store, MIN_CALL_COST);
+        }
         // Requests that are submitted together share one dispatch and one notification of the device.
         if self.in_flight_count > depth / 2 {
             return false;
@@ -492,8 +518,17 @@ impl Running {
                 }
                 write_back.is_finished() && !self.has_failed
             }
-            Stage::UpdatingGroups(_) => self.update_groups(store),
-            Stage::Releasing => self.pending_frees.release_some(store),
+            Stage::UpdatingGroups(_) => self.update_groups(store, max_cost),
+            Stage::WritingGroups(started_count) => {
+                let pages =
+                    self.space_pages[*started_count..].iter().take(depth - self.in_flight_count);
+                *started_count += pages.len();
+                self.queue.extend(pages.map(|(offset, page)| {
+                    build_write(FileId::Space, *offset, vec![page.clone()], false)
+                }));
+                true
+            }
+            Stage::Releasing => self.pending_frees.release_some(store, max_cost),
             _ => true,
         };
         while self.in_flight_count < depth
@@ -538,29 +573,32 @@ impl Running {
     }
 
     /// Gives the allocator its changes, and then encodes the groups. Returns whether all is done.
-    fn update_groups(&mut self, store: &mut Store) -> bool {
+    fn update_groups(&mut self, store: &mut Store, max_cost: usize) -> bool {
         let Store { allocator, space, requests, io_arena, .. } = store;
         let Stage::UpdatingGroups(usage) = &mut self.stage else { return true };
         let (mut cost, mut finished_groups) = (0, Vec::new());
         for (&group, changes) in usage.iter_mut() {
-            if cost >= MAX_CALL_COST || (allocator.needs_loading(group) && !space.has_read_room()) {
+            if cost >= max_cost || (allocator.needs_loading(group) && !space.has_read_room()) {
                 break;
             }
             if !space.load_group(allocator, group, requests) {
                 continue;
             }
             cost += GROUP_COST;
-            for (addresses, is_used) in changes.drain(changes.len().saturating_sub(MAX_CALL_COST)..)
-            {
+            let fits = |(addresses, _): &&(_, _)| {
+                cost += count_regions(addresses);
+                cost < max_cost
+            };
+            let count = changes.iter().take_while(fits).count();
+            for (addresses, is_used) in changes.drain(..changes.len().min(count + 1)) {
                 allocator.set_used(addresses.clone(), is_used);
                 self.pending_frees.holds.push(addresses);
-                cost += 1;
             }
             finished_groups.extend(changes.is_empty().then_some(group));
         }
         finished_groups.iter().for_each(|group| _ = usage.remove(group));
         self.is_waiting_for_group = !usage.is_empty() && cost == 0;
-        while usage.is_empty() && cost < MAX_CALL_COST {
+        while usage.is_empty() && cost < max_cost {
             let Some((offset, page)) = allocator.store_next_group(io_arena) else { return true };
             self.space_pages.push((offset, page.freeze()));
             cost += GROUP_COST;

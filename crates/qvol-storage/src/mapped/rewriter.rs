@@ -24,7 +24,7 @@ const MAX_CHECKED_CHUNK_COUNT: usize = 16;
 /// Beside a light guest, the pause after a chunk is this many times its duration. Otherwise it is as long.
 const LIGHT_PAUSE_FACTOR: u32 = 7;
 /// It leaves this fraction of the free space in empty regions, for first writes.
-const MIN_CONTIGUOUS_SHARE: f64 = 0.125;
+const MIN_CONTIGUOUS_SHARE: f64 = 0.25;
 
 #[derive(Default)]
 enum Stage {

@@ -30,8 +30,8 @@ impl StagedWriter {
     }
 
     /// Returns whether there was a write to start. See [`Stager::pop_write`].
-    pub fn start_write(&mut self, stager: &mut Stager, requests: &mut Requests) -> bool {
-        let Some((write, mut request)) = stager.pop_write() else { return false };
+    pub fn start_write(&mut self, stager: &mut Stager, requests: &mut Requests, room: u64) -> bool {
+        let Some((write, mut request)) = stager.pop_write(room) else { return false };
         let (mut unsynced_file, failure_count) = (None, self.failure_count);
         // A sole writer is spared the second request.
         if let Request::Write { file, is_durable, .. } = &mut request

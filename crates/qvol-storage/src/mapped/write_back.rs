@@ -121,6 +121,7 @@ impl WriteBack {
 
     /// Works until `max_queued_count` requests are queued, or for a bounded time.
     pub fn advance(&mut self, store: &mut Store, max_queued_count: usize) {
+        let fills_gaps = store.space.is_fragmented(&store.allocator);
         let Store { state, archive, map, allocator, fragments, .. } = store;
         let get_tree = |id| state.replicas.get(&id).unwrap_or(archive.get_replica());
         let (mut cost, mut waiting_count) = (0, 0);
@@ -152,6 +153,7 @@ impl WriteBack {
                 fragments,
                 may_overwrite,
                 is_appending,
+                fills_gaps,
                 lost_version,
             };
             let mut delta = Delta { overlays: &overlays, layered: layered.as_mut() };

@@ -608,16 +608,17 @@ impl<M: Machine> Scenario<M> {
     }
 }
 
-/// `QVOL_STORAGE_SEEDS` overrides `default_count`.
+/// `QVOL_STORAGE_SEEDS` overrides `default_count`, with a count or with `START..END`.
 pub fn run_seeds(default_count: u64, run_seed: impl Fn(u64) + Sync + RefUnwindSafe) {
-    let variable = std::env::var("QVOL_STORAGE_SEEDS");
-    let seed_count = variable.map_or(default_count, |text| text.parse().unwrap());
+    let text = std::env::var("QVOL_STORAGE_SEEDS").unwrap_or(default_count.to_string());
+    let (start, end) = text.split_once("..").unwrap_or(("0", &text));
+    let [start, end] = [start, end].map(|number| number.parse::<u64>().unwrap());
     let run_seed = &run_seed;
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(8);
     thread::scope(|scope| {
-        for first_seed in 0..thread_count as u64 {
+        for first_seed in start..start + thread_count as u64 {
             scope.spawn(move || {
-                for seed in (first_seed..seed_count).step_by(thread_count) {
+                for seed in (first_seed..end).step_by(thread_count) {
                     let result = std::panic::catch_unwind(|| run_seed(seed));
                     assert!(result.is_ok(), "seed {seed} failed");
                 }

@@ -17,7 +17,7 @@ use rangemap::RangeSet;
 use crate::{
     crash::run_seeds,
     harness::{FIRST, Harness, SECOND, build_data, build_entry, build_write, build_zero},
-    mapped_space::{assert_clean, create_harness, write_blocks},
+    mapped_space::{apply_all, assert_clean, create_harness, write_blocks},
 };
 
 const MIB: u64 = 1 << 20;
@@ -127,15 +127,34 @@ fn rewriting_stores_no_version_that_was_released_after_its_read() {
 
 #[test]
 fn large_overwrites_leave_contiguous_space_for_first_writes() {
+    check_first_writes_after_overwrites(0);
+}
+
+#[test]
+fn writes_to_discarded_blocks_leave_contiguous_space_for_first_writes() {
+    check_first_writes_after_overwrites(20);
+}
+
+/// Unless `discard_count` is zero, each batch of that many overwrites follows a checkpoint of their discards.
+fn check_first_writes_after_overwrites(discard_count: usize) {
     const FILLED_COUNT: u64 = 48 * 256;
     let (mut harness, mut rng) = (create_harness(MIB), Rng::with_seed(1));
     harness.get_disk_mut().set_capacity(72 * MIB);
     harness.run_for(Duration::from_secs(3));
-    let fills = (0..FILLED_COUNT).step_by(64).map(|start| (start, 64));
-    let overwrites = (0..2000).map(|_| (rng.u64(..FILLED_COUNT - 64), rng.u64(16..=64)));
-    for (start, count) in fills.chain(overwrites) {
+    let write_blocks = |harness: &mut Harness, &(start, count): &(u64, u64)| {
         harness.run_until(|harness| harness.has_credit());
         harness.write(FIRST, start..start + count, 1);
+    };
+    (0..FILLED_COUNT).step_by(64).for_each(|start| write_blocks(&mut harness, &(start, 64)));
+    let overwrites =
+        Vec::from_iter((0..2000).map(|_| (rng.u64(..FILLED_COUNT - 64), rng.u64(16..=64))));
+    for batch in overwrites.chunks(discard_count.max(1)) {
+        if discard_count > 0 {
+            let discards = batch.iter().map(|(start, count)| build_zero(*start..start + count));
+            apply_all(&mut harness, FIRST, discards);
+            harness.checkpoint();
+        }
+        batch.iter().for_each(|overwrite| write_blocks(&mut harness, overwrite));
     }
     harness.checkpoint();
     (0..BLOCK_COUNT).step_by(64).for_each(|it| harness.write(SECOND, it..it + 64, 2));

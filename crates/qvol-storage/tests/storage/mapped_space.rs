@@ -374,17 +374,17 @@ fn checkpoint_with_long_tails_takes_the_space_of_spare_regions() {
 
 #[test]
 fn checkpoint_with_long_tails_fits_after_another_program_fills_the_file_system() {
-    check_long_tails_on_filled_file_system(true);
+    assert_eq!(measure_backlog_on_filled_file_system(true), 0, "the checkpoint waits for space");
 }
 
-/// An expected failure: the tails grow faster than the data files. See `journal/spilled-tails.md`.
+/// Without waiting for credit, the tails outgrow all of the files. See `journal/spilled-tails.md`.
 #[test]
-#[should_panic(expected = "the checkpoint waits for space")]
-fn checkpoint_with_tails_beyond_the_credit_fits_after_another_program_fills_the_file_system() {
-    check_long_tails_on_filled_file_system(false);
+fn checkpoint_whose_tails_find_no_space_waits_and_loses_nothing() {
+    assert!(measure_backlog_on_filled_file_system(false) > 0);
 }
 
-fn check_long_tails_on_filled_file_system(waits_for_credit: bool) {
+/// Also checks that the tails are whole once there is space.
+fn measure_backlog_on_filled_file_system(waits_for_credit: bool) -> u64 {
     let options = EngineOptions { min_extent_blocks: u64::MAX, ..EngineOptions::for_simulation() };
     let mut harness = Harness::create(options);
     harness.write(FIRST, 0..1, 1);
@@ -411,7 +411,7 @@ fn check_long_tails_on_filled_file_system(waits_for_credit: bool) {
     let harness = harness.restart(|_| {});
     let tail = Vec::from_iter((1..=12).map(|index| build_entry(index, build_write(0..64, index))));
     assert!((10..14).all(|id| harness.get_tail(ReplicaId(id)) == tail));
-    assert!(backlog_bytes == 0, "the checkpoint waits for space");
+    backlog_bytes
 }
 
 #[test]

@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-use qvol_core::{BlockContent, BlockRun, Priority, RecordKey, Storage, StorageError};
+use qvol_core::{
+    BlockContent, BlockRun, ClientId, ClientName, ClientRecord, ConnectionNumber, Epoch, GuestName,
+    MAX_CLIENT_COUNT, MAX_FENCE_COUNT, NamespacedPid, Peer, Priority, ProcessId, RecordKey,
+    SessionId, Storage, StorageError, UnrecordedReaders, WriterState,
+};
 use qvol_storage::{
-    Disk, EngineOptions, FileId, MappedEngine, OpenError, SimulatedDisk, SimulatedDiskOptions,
+    Disk, EngineOptions, FileId, MIN_NODE_WAL_BYTES, MappedEngine, OpenError, SimulatedDisk,
+    SimulatedDiskOptions,
 };
 
 use crate::harness::{FIRST, Harness, SECOND, build_data, build_entry, build_write, build_zero};
@@ -340,15 +345,44 @@ fn stuck_wal_ends_the_credit_before_any_write_back() {
     assert!(harness.has_credit());
 }
 
-/// An expected failure. See `journal/bugs/large-record-deadlocked-small-wal.md`.
+/// Returns a record that exceeds a replica's largest: each list of clients is full, with the longest values.
+fn build_largest_record() -> Vec<u8> {
+    /// `MAX_TOOL_READER_COUNT`, and the successor.
+    const READER_COUNT: usize = 33;
+    /// `MAX_UNRECORDED_SESSION_COUNT`.
+    const SESSION_COUNT: usize = 1024;
+    /// The ranges of corrupt blocks, the snapshots and the history take under half of this.
+    const OTHER_BYTES: usize = 256 << 10;
+    let name = GuestName { id: "n".repeat(63), suffix: u64::MAX };
+    let process = ProcessId {
+        boot_id: "b".repeat(36),
+        pidfs_inode: Some(u64::MAX),
+        pid: Some(NamespacedPid { namespace: u64::MAX, number: u32::MAX }),
+        start_time: Some(u64::MAX),
+    };
+    let client = ClientId { name: ClientName::Guest(name), peer: Peer::Process(process) };
+    let session = SessionId { counter: u64::MAX, ..<_>::default() };
+    let epoch = Epoch { number: u64::MAX, ..<_>::default() };
+    let connection = ConnectionNumber { epoch, counter: u64::MAX };
+    let record = ClientRecord { client, session, machine: <_>::default(), connection };
+    let state = WriterState {
+        fences: vec![record; MAX_FENCE_COUNT + MAX_CLIENT_COUNT + READER_COUNT],
+        unrecorded_readers: vec![UnrecordedReaders { session, has_id: false }; SESSION_COUNT],
+        ..<_>::default()
+    };
+    [serde_json::to_vec(&state).unwrap(), vec![0; OTHER_BYTES]].concat()
+}
+
 #[test]
-#[should_panic(expected = "the WAL is blocked")]
-fn record_of_over_half_the_wal_does_not_block_it() {
-    let mut harness = Harness::create(EngineOptions::for_simulation());
-    for kib_count in [500, 560] {
-        harness.put_record(qvol_core::RecordKey::Replica(FIRST), vec![0; kib_count << 10].into());
+fn largest_record_does_not_block_the_smallest_wal_of_a_node() {
+    let (wal_bytes, record) = (MIN_NODE_WAL_BYTES, build_largest_record());
+    let mut harness =
+        Harness::create(EngineOptions { wal_bytes, ..EngineOptions::for_simulation() });
+    // The shorter ones move the WAL's head, so that the largest meets each part of the ring.
+    for length in (1..40).flat_map(|index| [index * record.len() / 40, record.len()]) {
+        harness.put_record(RecordKey::Replica(FIRST), record[..length].to_vec().into());
         let position = harness.request_sync();
         harness.run_for(Duration::from_secs(10));
-        assert!(harness.get_durable_position() >= position, "the WAL is blocked");
+        assert!(harness.get_durable_position() >= position, "{length} bytes block the WAL");
     }
 }

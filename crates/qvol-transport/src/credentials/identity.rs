@@ -139,8 +139,13 @@ pub(super) fn parse_certificate(der: &[u8]) -> Result<Leaf, String> {
     let generation = find_attribute(GENERATION_OID)
         .map_or(Ok(0), str::parse)
         .map_err(|_| "the subject's generation is not a number")?;
-    let identity =
-        Identity { cluster: parse_cluster(der)?, role, name: name.to_owned(), generation, tenant };
+    let identity = Identity {
+        cluster: get_cluster(subject)?,
+        role,
+        name: name.to_owned(),
+        generation,
+        tenant,
+    };
     let serial = certificate.serial.to_str_radix(16);
     let expiry = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
     Ok(Leaf { identity, serial, authority: get_common_name(certificate.issuer()), expiry })
@@ -160,7 +165,11 @@ pub(super) fn get_common_name(name: &X509Name<'_>) -> String {
 pub(super) fn parse_cluster(der: &[u8]) -> Result<ClusterId, String> {
     let (_, certificate) =
         x509_parser::parse_x509_certificate(der).map_err(|error| error.to_string())?;
-    get_first_text(certificate.subject().iter_organization())
+    get_cluster(certificate.subject())
+}
+
+fn get_cluster(subject: &X509Name<'_>) -> Result<ClusterId, String> {
+    get_first_text(subject.iter_organization())
         .and_then(|organization| organization.parse().ok())
         .ok_or_else(|| "the subject's O is not a qvol cluster id".to_owned())
 }

@@ -387,10 +387,13 @@ impl Links {
 
     pub(super) fn close_expired_connections(&mut self) {
         // A readable connection only waits for its turn, so the delay is ours.
-        let expired = self
-            .connections
-            .iter()
-            .filter(|(_, connection)| connection.deadline <= self.now && !connection.is_readable);
+        let expired = self.connections.iter().filter(|(_, connection)| {
+            // The peer is most likely overloaded too, and a second handshake would add to that.
+            let may_wait =
+                self.paths.is_overloaded() && connection.state == ConnectionState::Opening;
+            let extension = if may_wait { HANDSHAKE_TIMEOUT } else { Duration::ZERO };
+            connection.deadline + extension <= self.now && !connection.is_readable
+        });
         for index in Vec::from_iter(expired.map(|(index, _)| index)) {
             // A connection that times out closes others with it.
             let Some(connection) = self.connections.get_mut(index) else { continue };

@@ -324,6 +324,11 @@ impl Links {
         self.io_threads.set_saturated(is_saturated);
     }
 
+    /// Returns `None` unless the loop is saturated. The next [`Links::flush`] starts their tasks.
+    pub fn get_io_threads(&mut self) -> Option<&mut IoThreads> {
+        self.io_threads.get_if_enabled()
+    }
+
     /// Adds or updates the `HOST:PORT` addresses of hosts.
     pub fn set_addresses<'a>(&mut self, addresses: impl IntoIterator<Item = (NodeId, &'a str)>) {
         for (id, address) in addresses {

@@ -6,7 +6,10 @@ use qvol_core::{
 };
 
 use super::*;
-use crate::{path_monitor::Activity, read_tcp_info};
+use crate::{
+    path_monitor::{Activity, MAX_ONE_WAY_DURATION},
+    read_tcp_info,
+};
 
 const CHECK_INTERVAL: Duration = STALL_TIMEOUT.checked_div(2).unwrap();
 /// At this interval one control link carries a full-sized sample, however many peers there are. So
@@ -64,6 +67,10 @@ impl Paths {
     pub fn record_restart(&mut self, peer: NodeId) {
         self.selector.record_restart(peer);
         self.has_selector_input = true;
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
     }
 
     pub fn get_scheduling_delay(&self) -> Duration {
@@ -159,6 +166,7 @@ impl Links {
             (Vec::new(), Vec::new(), Vec::new());
         let (mut delay_candidates, mut timed_out) = (Vec::new(), Vec::new());
         let mut is_waiting = false;
+        let one_way_duration = self.paths.scale_interval(MAX_ONE_WAY_DURATION);
         let cpu_wait = self.paths.estimate_cpu_wait(self.paths.get_scheduling_delay());
         for (index, connection) in &mut self.connections {
             let activity = connection.stream.take_activity();
@@ -179,7 +187,8 @@ impl Links {
                 if key.channel == Channel::Control && !self.paths.faults.contains(&impaired) {
                     sample_candidates.push((monitor.get_sampled_at(), index));
                 }
-                let is_one_way = monitor.record_messages(connection.received_at, self.now);
+                let is_one_way =
+                    monitor.record_messages(connection.received_at, one_way_duration, self.now);
                 if has_blind_spot || is_one_way || monitor.has_unconfirmed_delay() {
                     echoes.push(index);
                 } else if key.channel != Channel::Control && monitor.is_kernel_round_trip_slow() {

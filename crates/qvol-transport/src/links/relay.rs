@@ -14,6 +14,11 @@ impl Connection {
 }
 
 impl Links {
+    /// Returns the nodes between which this host relays.
+    pub fn list_relayed_nodes(&self) -> Vec<NodeId> {
+        self.tunnels.list_nodes().into_iter().collect()
+    }
+
     pub(super) fn request_relay(
         &mut self,
         index: usize,

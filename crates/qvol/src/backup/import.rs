@@ -4,14 +4,17 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use qvol_admin::{
-    ApiError, Client, CreateRequest, Endpoint, ErrorKind, ResizeRequest, SnapshotReport,
-    SnapshotRequest, VolumeVersion, has_unfinished_import,
+    ApiError, Client, Endpoint, ErrorKind, ResizeRequest, SnapshotReport, SnapshotRequest,
+    VolumeVersion, has_unfinished_import,
 };
 use qvol_core::{IMPORT_MARKER, VolumeSelector};
 use serde_json::json;
 
 use super::{image::Image, tools::Tools};
-use crate::{commands::endpoint::EndpointArgs, config::Config};
+use crate::{
+    commands::{endpoint::EndpointArgs, volume::placement::PlacementArgs},
+    config::Config,
+};
 
 /// The volume has this size until it has its marker, so that it never passes for the image.
 const SECTOR_BYTES: u64 = 512;
@@ -28,15 +31,8 @@ pub struct ImportArgs {
     /// Read any backing or data file that the image names, unchecked
     #[arg(long)]
     trust_references: bool,
-    /// Accept a size above both 256 GiB and ten times the largest disk
-    #[arg(long)]
-    allow_oversize: bool,
-    /// Put a replica on each of these hosts, and place the others by rack and free space
-    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
-    nodes: Vec<String>,
-    /// The tenant that owns the volume [default: the certificate's, or none]
-    #[arg(long, value_name = "NAME")]
-    tenant: Option<String>,
+    #[command(flatten)]
+    placement: PlacementArgs,
     #[command(flatten)]
     endpoint: EndpointArgs,
 }
@@ -57,7 +53,7 @@ impl ImportArgs {
         let endpoint = self.endpoint.find_endpoint(config, client)?;
         let marker = self.create_marked_volume(client)?;
         let volume = marker.to_volume_selector();
-        let request = ResizeRequest { size_bytes, allow_oversize: self.allow_oversize };
+        let request = ResizeRequest { size_bytes, allow_oversize: self.placement.allow_oversize };
         let result = (client.resize_volume(&volume, request).map_err(anyhow::Error::from))
             .and_then(|()| copy_image(&tools, &image, &endpoint, &volume));
         if let Err(error) = result {
@@ -93,7 +89,7 @@ impl ImportArgs {
             let is_remainder = |version: &VolumeVersion| {
                 let is_blank = existing.size_bytes == SECTOR_BYTES && version.commit_index == 0;
                 version.id.to_string() == existing.id
-                    && (self.tenant.is_none() || existing.tenant == self.tenant)
+                    && (self.placement.tenant.is_none() || existing.tenant == self.placement.tenant)
                     && (is_blank || has_unfinished_import(&version.snapshots))
             };
             client.delete_volume_if(&selector, is_remainder)?;
@@ -109,15 +105,8 @@ impl ImportArgs {
     }
 
     fn create_volume(&self, client: &Client) -> Result<(), ApiError> {
-        let (names, nodes) = (vec![self.name.clone()], self.nodes.clone());
-        let outcomes = client.create_volumes(&CreateRequest {
-            generate_names: false,
-            names,
-            size_bytes: SECTOR_BYTES,
-            allow_oversize: false,
-            nodes,
-            tenant: self.tenant.clone(),
-        })?;
+        let request = self.placement.build_request(std::slice::from_ref(&self.name), SECTOR_BYTES);
+        let outcomes = client.create_volumes(&request)?;
         outcomes.into_iter().find_map(|outcome| outcome.error).map_or(Ok(()), Err)
     }
 }

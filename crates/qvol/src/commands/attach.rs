@@ -95,7 +95,7 @@ impl AttachArgs {
         Supervisor { node, credentials, log_monitor }.spawn(check)?;
         tracing::info!(socket = %socket.display(), %id, "the frontend is ready");
         runtime::notify_ready();
-        restarter.run_host(host, log_guard).map(drop)
+        restarter.run_host(host, log_guard, drop).map(drop)
     }
 }
 

@@ -193,18 +193,23 @@ fn find_host(hosts: &[HostReport], name: &str) -> anyhow::Result<HostReport> {
     host.with_context(|| format!("no host {name:?}; see `qvol host list`"))
 }
 
+/// Consecutive surveys that must show a drain as blocked. A host that pauses for a second misses one.
+const MIN_BLOCKED_SURVEY_COUNT: u32 = 3;
+
 fn wait_for_drain(client: &Client, output: Output, name: &str) -> anyhow::Result<HostReport> {
     output.print_notice(format_args!(
         "Draining {name}. Interrupting this command does not end the drain; --cancel does."
     ));
     let bar = create_progress_bar(0, "{pos}/{len} replicas")?;
 
+    let mut blocked_count = 0;
     let host = poll_until(|| {
         let hosts = client.list_hosts()?;
         let host = find_host(&hosts, name)?;
-        if let Some(problem) = diagnose_drain(&host, &hosts)
-            && problem.kind == ProblemKind::DrainBlocked
-        {
+        let blocker =
+            diagnose_drain(&host, &hosts).filter(|it| it.kind == ProblemKind::DrainBlocked);
+        blocked_count = if blocker.is_some() { blocked_count + 1 } else { 0 };
+        if let Some(problem) = blocker.filter(|_| blocked_count >= MIN_BLOCKED_SURVEY_COUNT) {
             bail!("{name} cannot finish {}; {}", problem.cause, problem.action);
         }
         ensure!(host.is_draining || host.replica_count == 0, "the drain of {name} was cancelled");

@@ -99,7 +99,7 @@ impl NodeArgs {
                 tls_config: Some(credentials.build_nbd_server_config()),
                 ..NbdOptions::default()
             },
-            cache_directory,
+            cache_directory: cache_directory.clone(),
         };
         let process = restarter.create_host(options)?;
         let node = process.get_handle();
@@ -107,14 +107,11 @@ impl NodeArgs {
         let (start_sender, start_receiver) = oneshot::channel();
         let (error_sender, mut error_receiver) = oneshot::channel();
         let gateway = node.clone();
-        let on_start = move |result: Result<(), ShardError>| match result {
-            Ok(()) => _ = start_sender.send(()),
-            Err(error) => {
-                _ = error_sender.send(error);
-                gateway.request_shutdown();
-            }
+        let on_exit = move |error: ShardError| {
+            _ = error_sender.send(error);
+            gateway.request_shutdown();
         };
-        disks.start(process.get_shards(), on_start)?;
+        disks.start(process.get_shards(), move || _ = start_sender.send(()), on_exit)?;
 
         let client = Arc::new(node.clone());
         let store = config.store.to_catalog_config();
@@ -122,6 +119,7 @@ impl NodeArgs {
             catalog: Catalog::start(
                 &store,
                 identity.cluster,
+                cache_directory.as_deref(),
                 Arc::new(CatalogHandle(node.clone())),
             )
             .context("invalid [store] in the config")?,
@@ -149,7 +147,11 @@ impl NodeArgs {
             );
         })?;
 
-        let _guards = restarter.run_host(process, (socket_closer, log_guard))?;
+        let _guards =
+            restarter.run_host(process, (socket_closer, log_guard), |(closer, log_guard)| {
+                drop(log_guard);
+                _ = closer.map(SocketCloser::release_other_threads);
+            })?;
         if let Ok(error) = error_receiver.try_recv() {
             return Err(anyhow::Error::from_boxed(error));
         }

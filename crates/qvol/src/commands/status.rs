@@ -108,7 +108,7 @@ fn format_status(status: &StatusReport, shows_all: bool) -> String {
     }
     if shows_all && !status.imports.is_empty() {
         let rows = status.imports.iter().map(format_import);
-        let header = ["VOLUME", "HOST", "IMPORT", "LEFT", "FIRST UNCONFIRMED OFFSET"];
+        let header = ["VOLUME", "HOST", "IMPORT", "LEFT", "UNCONFIRMED FROM OFFSET"];
         text += &format!("\n{}\n", format_table(header, rows).trim_end());
     }
     if shows_all && !status.resyncs.is_empty() {

@@ -15,9 +15,9 @@ pub struct UpgradeArgs {
 
 #[derive(clap::Subcommand)]
 enum UpgradeCommand {
-    /// Show the hosts' versions, and whether a rollback is possible
+    /// Show the versions of the hosts and of each `qvol attach`, and whether a rollback is possible
     Status,
-    /// Allow the new release's formats once every host runs it. No host can roll back afterwards
+    /// Allow the new release's formats once every process runs it. No host can roll back afterwards
     Finalize,
 }
 
@@ -32,11 +32,12 @@ impl UpgradeArgs {
 }
 
 fn format_report(report: &UpgradeReport) -> String {
-    let UpgradeReport { cluster_version, target_version, can_roll_back, hosts } = report;
+    let UpgradeReport { cluster_version, target_version, can_roll_back, hosts, frontends } = report;
     let rows = hosts
         .iter()
+        .chain(frontends)
         .map(|(name, host)| [name.clone(), host.release.clone(), host.feature_level.to_string()]);
-    let table = format_table(["HOST", "RELEASE", "FEATURE LEVEL"], rows);
+    let table = format_table(["HOST OR ATTACH", "RELEASE", "FEATURE LEVEL"], rows);
     let state = match can_roll_back {
         true => format!(
             "Any host can roll back. Once all have level {target_version}, `qvol upgrade finalize` ends that."

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use ipnet::IpNet;
 use qvol_core::{ClusterId, MAX_DISK_COUNT, ResyncLimits, Settings};
-use qvol_storage::{Backend, EngineOptions, FileDiskOptions, MIN_WAL_BYTES};
+use qvol_storage::{Backend, EngineOptions, FileDiskOptions, MIN_NODE_WAL_BYTES, MIN_WAL_BYTES};
 use serde::{Deserialize, Serialize};
 
 use super::Size;
@@ -230,7 +230,7 @@ impl NodeConfig {
         Self {
             data_directory: path.into(),
             data_directories: Vec::new(),
-            wal_size: Size(scale_size(self.wal_size).0.max(MIN_WAL_BYTES)),
+            wal_size: Size(scale_size(self.wal_size).0.max(MIN_NODE_WAL_BYTES)),
             table_cache_size: scale_size(self.table_cache_size),
             block_cache_size: scale_size(self.block_cache_size),
             ..self.clone()

@@ -52,8 +52,13 @@ pub struct DataDirectory {
     pub on_failure: Arc<dyn Fn(String) + Send + Sync>,
 }
 
-/// Asks for the mounts of pid 1, since a new mount may not reach the service's namespace. The node
-/// then refuses the empty directory, and its restart finds the disk.
+/// A refusal that no change of the disk ends, because the binary, the config or the certificate is
+/// wrong, or the service's mount namespace is outdated. A node with one disk exits on it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NeedsRestart(String);
+
+/// Asks for the mounts of pid 1, since a new mount may not reach the service's namespace.
 pub fn lacks_mount(directory: &Path) -> bool {
     !CLUSTER_FILE.exists(directory)
         && mounts::lacks_disk(directory, "/proc/1/mounts").unwrap_or(false)
@@ -79,22 +84,35 @@ fn is_device_path(path: &Path) -> bool {
     path.starts_with("/dev") && !path.starts_with("/dev/shm")
 }
 
+impl DataDirectory {
+    fn classify_error(&self, error: anyhow::Error) -> DiskOpenError {
+        let (directory, message) = (&self.config.data_directory, format!("{error:#}"));
+        if error.downcast_ref().is_some_and(is_device_failure) {
+            (self.on_failure)(message);
+            return DiskOpenError::Unavailable(error.into());
+        }
+        let is_mount_hidden = || {
+            mounts::lacks_disk(directory, mounts::OWN_MOUNT_TABLE).unwrap_or(false)
+                && !CLUSTER_FILE.exists(directory)
+                && !lacks_mount(directory)
+        };
+        let needs_restart = error.is::<NeedsRestart>()
+            || error.downcast_ref().is_some_and(is_setup_error)
+            || is_mount_hidden();
+        DiskOpenError::Refused(if needs_restart {
+            NeedsRestart(message).into()
+        } else {
+            error.into()
+        })
+    }
+}
+
 impl DiskOpener for DataDirectory {
     type Storage = MappedEngine<FileDisk>;
 
     fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError> {
         let engine = open_storage(&self.config, &self.identity, Some(self.slot), self.may_format)
-            .map_err(|error| {
-            match error.downcast_ref().is_some_and(is_device_failure)
-                || lacks_mount(&self.config.data_directory)
-            {
-                true => {
-                    (self.on_failure)(format!("{error:#}"));
-                    DiskOpenError::Unavailable(error.into())
-                }
-                false => DiskOpenError::Refused(error.into()),
-            }
-        })?;
+            .map_err(|error| self.classify_error(error))?;
         if self.pinning != Pinning::Disabled {
             // `qvol status` reports a disk that stays unpinned.
             _ = pin_files(&self.config.data_directory);
@@ -149,6 +167,18 @@ fn is_device_failure(error: &OpenError) -> bool {
     }
 }
 
+fn is_setup_error(error: &OpenError) -> bool {
+    matches!(
+        error,
+        OpenError::UnsupportedFormat { .. }
+            | OpenError::UnsupportedDevice { .. }
+            | OpenError::Undecodable { .. }
+            | OpenError::FileSizeLimit(_)
+            | OpenError::WalTooSmall(_)
+            | OpenError::NotEnoughSpace { .. }
+    )
+}
+
 /// Waits briefly for an exiting node to release the data directory, and fails if one still holds it.
 pub fn wait_until_unlocked(config: &NodeConfig) -> Result<(), OpenError> {
     match FileDisk::open(&config.data_directory, config.get_disk_options(false)) {
@@ -178,11 +208,11 @@ fn check_cluster_id(
     let Some(recorded_cluster) = recorded_cluster.filter(|it| *it != cluster) else {
         return Ok(());
     };
-    bail!(
+    bail!(NeedsRestart(format!(
         "{} names the cluster {recorded_cluster}, but the certificate is for {cluster}; check \
          `data_directory` and the credentials",
         directory.join(CLUSTER_FILE.name).display()
-    )
+    )))
 }
 
 /// Fails if this program cannot continue a node with the data directories `paths`. It takes no lock.
@@ -192,7 +222,7 @@ pub fn check_directories(
     may_format: bool,
 ) -> anyhow::Result<()> {
     paths.iter().try_for_each(|path| qvol_storage::check_format_version(path))?;
-    // A node exits if its only disk is refused, and waits for one that fails.
+    // A mistyped path must not cost the node its only disk.
     if let [path] = paths
         && !lacks_mount(path)
     {

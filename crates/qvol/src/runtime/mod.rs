@@ -19,7 +19,10 @@ use std::{
 
 use anyhow::ensure;
 use qvol_core::{CatalogCopy, GatewayOptions, MachineId, Role};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::{
+    io::fcntl_dupfd_cloexec,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 
 pub use self::supervisor::{Supervisor, notify_ready};
 use crate::config::NodeConfig;
@@ -28,8 +31,11 @@ use crate::config::NodeConfig;
 /// peer, and its clients.
 pub const MIN_NODE_OPEN_FILES: u64 = 4096;
 pub const MIN_FRONTEND_OPEN_FILES: u64 = 1024;
+/// The descriptor table starts with room for this many, at 8 bytes each.
+const INITIAL_DESCRIPTOR_COUNT: u64 = 16_384;
 
 /// Raises the soft limit on open files to the hard one, which must be at least `minimum`.
+/// Call this before any thread starts.
 pub fn raise_open_files_limit(minimum: u64) -> anyhow::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let limit = maximum.unwrap_or(u64::MAX);
@@ -38,7 +44,10 @@ pub fn raise_open_files_limit(minimum: u64) -> anyhow::Result<()> {
         "the hard limit on open files is {limit}, and qvol needs at least {minimum}; raise it with \
          LimitNOFILE= in the systemd unit, or with `ulimit -Hn`"
     );
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    // Once threads share the table, each doubling blocks them for an RCU grace period.
+    _ = fcntl_dupfd_cloexec(std::io::stderr(), limit.min(INITIAL_DESCRIPTOR_COUNT) as i32 - 1);
+    Ok(())
 }
 
 pub fn build_gateway_options(

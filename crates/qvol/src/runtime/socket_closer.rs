@@ -14,7 +14,8 @@ use std::{
 
 use rustix::{
     fs::{Mode, OFlags, RawDir},
-    process::{self, Pid, Signal, WaitOptions},
+    process::{self, Pid, Signal, WaitId, WaitIdOptions, WaitOptions},
+    thread::{UnshareFlags, unshare_unsafe},
 };
 
 const CORE_DUMP_POLL_INTERVAL: libc::timespec = libc::timespec { tv_sec: 1, tv_nsec: 0 };
@@ -43,6 +44,19 @@ impl SocketCloser {
                     _status_file: status_file,
                 }),
             }
+        }
+    }
+
+    /// Leaves the sockets to the calling thread alone, so that they close when it is killed. `execve`
+    /// waits for the other threads, and no child can outlast it: that would hold the old descriptors.
+    pub fn release_other_threads(self) {
+        // SAFETY: the other threads keep valid descriptors, and `execve` ends them next. The caller
+        // takes no descriptor from them.
+        if unsafe { unshare_unsafe(UnshareFlags::FILES) }.is_ok()
+            && process::kill_process(self.child, Signal::USR1).is_ok()
+        {
+            let options = WaitIdOptions::EXITED | WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT;
+            _ = process::waitid(WaitId::Pid(self.child), options);
         }
     }
 }

@@ -554,3 +554,58 @@ fn tenants_outlast_a_move_and_a_wiped_store() {
         assert_reveals_nothing(&body);
     }
 }
+
+#[test]
+fn the_listener_without_certificates_reports_a_tenants_volume_only_by_its_id() {
+    let (cluster, _) = start_tenants();
+    let (id, status) = (get_volume_id(&cluster, "secret").to_string(), cluster.get_dev_status());
+    let address = status["nodes"][0]["status_address"].as_str().unwrap();
+    let fetch_text = |path: &str| {
+        let url = format!("http://{address}{path}");
+        run_command(Command::new("curl").args(["-sSf", "--noproxy", "*", &url]))
+    };
+    cluster.control_nodes("kill", &["node2", "node3"]);
+    for (path, label) in [("/metrics", "volume=\"disk\""), ("/v1/status/recent", "volume disk")] {
+        wait_until("the outage is reported", || {
+            let text = fetch_text(path);
+            assert!(!text.contains("secret"), "{text}");
+            text.contains(&id) && text.contains(label)
+        });
+    }
+    let matches: Value = fetch_text("/v1/status/volumes?search=").parse().unwrap();
+    assert_eq!(
+        (&matches["match_count"], &matches["volumes"][0]["name"]),
+        (&json!(1), &json!("disk"))
+    );
+    let admin = cluster.get_directory().join("credentials/admin");
+    for path in ["/metrics", "/v1/status/recent", "/v1/status/volumes?search="] {
+        assert_contains(&send_request(&cluster.get_node("node1"), &admin, "GET", path).1, "secret");
+    }
+}
+
+#[test]
+fn a_create_and_a_deletion_of_its_tenant_do_not_both_succeed() {
+    let cluster = TestCluster::start(&["--nodes", "4"]);
+    // A silent host puts a second between a survey and its effect.
+    cluster.control_nodes("pause", &["node4"]);
+    for (index, quota) in ["none", "1GiB"].into_iter().cycle().take(6).enumerate() {
+        let name = format!("t{index}");
+        cluster.run(&["tenant", "create", &name, "--quota", quota]);
+        let mut delete = cluster.build_command(&["tenant", "delete", &name]);
+        let mut create = cluster.build_command(&["volume", "create", &name, "--size", "4MiB"]);
+        create.args(["--tenant", &name, "--nodes", "node1,node2,node3"]);
+        let (is_deleted, is_created) = thread::scope(|scope| {
+            let deletion = scope.spawn(|| delete.output().unwrap().status.success());
+            thread::sleep(std::time::Duration::from_millis(600) * (index as u32 / 2));
+            let is_created = create.output().unwrap().status.success();
+            (deletion.join().unwrap(), is_created)
+        });
+        let volumes = cluster.run_json(&["volume", "list", "--prefix", &name]);
+        assert!(!(is_deleted && is_created), "{volumes}");
+        assert_eq!(volumes.as_array().unwrap().len(), usize::from(is_created), "{volumes}");
+        let tenants = cluster.run_json(&["tenant", "list"]);
+        let tenant = tenants.as_array().unwrap().iter().find(|it| it["name"] == name);
+        let expected = (!is_deleted).then(|| json!((quota != "none").then_some(1 << 30)));
+        assert_eq!(tenant.map(|it| it["quota_bytes"].clone()), expected);
+    }
+}

@@ -1,70 +1,26 @@
 //! The disk of the guests' own host hangs or dies. Their majorities are elsewhere.
 
 use std::{
-    fs::{self, File},
     os::unix::{
         fs::symlink,
         net::{UnixDatagram, UnixStream},
-        process::CommandExt,
     },
-    path::PathBuf,
-    process::{Child, Command, Stdio},
     time::Duration,
 };
 
 use qvol_check::check::{Endpoint, LoadOptions};
-use rustix::{
-    process::Signal,
-    thread::{UnshareFlags, unshare_unsafe},
-};
-use tempfile::TempDir;
+use rustix::process::Signal;
 
 use crate::{
     common::*,
-    injection::require_root,
+    loop_disk::LoopDisk,
     raw_client::{RawClient, Transport},
     scenario::*,
 };
 
 const HOST: &str = "node4";
 
-/// A file system on a loop device, whose image is on another. Freezing that one hangs the device.
-struct LoopDisk {
-    directory: TempDir,
-}
-
 impl LoopDisk {
-    /// Moves the calling thread, with what it starts from now on, into a new mount namespace.
-    fn create() -> Self {
-        require_root();
-        // SAFETY: only unsharing the descriptor table is unsound, and `FILES` is not set.
-        unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
-        let disk = Self { directory: TempDir::new().unwrap() };
-        disk.run("mount --make-rprivate /");
-        for (image, mount, mebibytes) in [("image", "outer", 1024), ("outer/image", "inner", 900)] {
-            File::create(disk.get_path(image)).unwrap().set_len(mebibytes << 20).unwrap();
-            fs::create_dir(disk.get_path(mount)).unwrap();
-            disk.run(&format!("mkfs.ext4 -q -b 4096 {image}"));
-            disk.run(&format!("mount -o loop {image} {mount}"));
-        }
-        disk
-    }
-
-    fn get_path(&self, name: &str) -> PathBuf {
-        self.directory.path().join(name)
-    }
-
-    fn build_command(&self, script: &str) -> Command {
-        let mut command = Command::new("sh");
-        command.args(["-c", &format!("PATH=$PATH:/usr/sbin:/sbin; {script}")]);
-        command.current_dir(&self.directory);
-        command
-    }
-
-    fn run(&self, script: &str) {
-        run_command(&mut self.build_command(script));
-    }
-
     /// Returns a cluster in which [`HOST`] is stopped, and has this disk. The first volume has no
     /// replica there, and the second has one.
     fn start_scenario(&self) -> Scenario {
@@ -76,29 +32,6 @@ impl LoopDisk {
         self.run(&format!("mv '{}' inner/data && sync -f inner", data_directory.display()));
         symlink(self.get_path("inner/data"), data_directory).unwrap();
         scenario
-    }
-
-    /// The hang also ends by itself, so that a failed test can reap its processes.
-    fn hang(&self) -> Hang {
-        self.run("fsfreeze --freeze outer");
-        let script = format!("timeout {} cat; fsfreeze --unfreeze outer", WAIT_TIMEOUT.as_secs());
-        Hang(self.build_command(&script).stdin(Stdio::piped()).process_group(0).spawn().unwrap())
-    }
-}
-
-impl Drop for LoopDisk {
-    fn drop(&mut self) {
-        _ = self.build_command("umount --lazy inner outer").output();
-    }
-}
-
-/// Drop this before the processes that use the disk, which cannot exit meanwhile.
-struct Hang(Child);
-
-impl Drop for Hang {
-    fn drop(&mut self) {
-        // This closes its standard input.
-        _ = self.0.wait();
     }
 }
 

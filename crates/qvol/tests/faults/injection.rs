@@ -60,14 +60,19 @@ impl Network {
 
     /// Restarts every node under its own group id.
     pub fn add_nodes(&mut self, scenario: &Scenario) {
-        for node in scenario.list_nodes() {
+        self.add_cluster(scenario);
+        scenario.wait_until_all_healthy();
+    }
+
+    /// As [`Self::add_nodes`], without a wait for any volume.
+    pub fn add_cluster(&mut self, cluster: &TestCluster) {
+        for node in cluster.list_nodes() {
             let port = node.peer_address.rsplit_once(':').unwrap().1.to_owned();
-            scenario.control_nodes("stop", &[&node.name]);
+            cluster.control_nodes("stop", &[&node.name]);
             self.add_process(&node.name, Some(port), || {
-                scenario.control_nodes("start", &[&node.name])
+                cluster.control_nodes("start", &[&node.name])
             });
         }
-        scenario.wait_until_all_healthy();
     }
 
     /// Starts a `qvol attach` named `attach` that prefers `node`.
@@ -113,12 +118,11 @@ impl Network {
 
     /// Makes the packets of each (sender, receiver) share a queue of `rate`, which loses none.
     pub fn cap_packets(&self, pairs: &[(&str, &str)], rate: &str) {
-        for arguments in [
-            "qdisc add dev lo root handle 1: htb",
-            &format!("class add dev lo parent 1: classid 1:1 htb rate {rate}"),
-        ] {
-            run_command(Command::new("tc").args(arguments.split(' ')));
+        let run_tc = |arguments: &str| run_command(Command::new("tc").args(arguments.split(' ')));
+        if !run_tc("qdisc show dev lo").contains("htb") {
+            run_tc("qdisc add dev lo root handle 1: htb");
         }
+        run_tc(&format!("class replace dev lo parent 1: classid 1:1 htb rate {rate}"));
         self.set_chains(&self.format_rules(pairs, "meta priority set 1:1"), "");
     }
 

@@ -3,7 +3,7 @@
 //! Most tests end by checking the recorded history: no acknowledged write is lost, and each volume
 //! is linearizable. On the way, they assert that volumes with a majority serve within 10 s and
 //! without errors, and that those without one acknowledge nothing. Stall targets are measured by
-//! `benches/stalls.rs`.
+//! `benches/stalls`.
 
 mod attach_controllers;
 #[path = "../common/mod.rs"]
@@ -16,6 +16,7 @@ mod guests;
 mod host_disk;
 mod injection;
 mod late_writes;
+mod loop_disk;
 mod membership;
 mod partitions;
 mod paths;

@@ -228,6 +228,33 @@ fn a_kill_after_execve_loses_no_write() {
     run_qemu_io(&cluster.get_uri("node1", "disk"), &["read -P 7 0 4k", "write 0 4k"]);
 }
 
+/// A thread in disk I/O would block `execve`, outlive a kill, and keep its descriptors open.
+#[test]
+fn only_the_calling_thread_holds_sockets_during_execve() {
+    let (cluster, node) = start_cluster();
+    let mut client = RawClient::open(&node, Transport::Unix, "disk");
+    let pid = get_pid(&cluster);
+    let mut command = Command::new("strace");
+    command.args(["-p", &pid, "--trace=execve", "--inject=execve:delay_enter=600s"]);
+    let strace = cluster.spawn("strace", &mut command);
+    wait_until("strace has attached", || strace.read_log().contains("attached"));
+    let mut reload =
+        cluster.spawn("reload", &mut cluster.build_command(&["reload", "--force", &pid]));
+    wait_until("the node calls execve", || strace.read_log().contains("execve("));
+
+    let has_socket = |thread: &fs::DirEntry| {
+        let descriptors = fs::read_dir(thread.path().join("fd")).into_iter().flatten().flatten();
+        let mut targets = descriptors.filter_map(|it| fs::read_link(it.path()).ok());
+        targets.any(|target| target.to_string_lossy().starts_with("socket:"))
+    };
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let holders = Vec::from_iter(threads.filter(has_socket).map(|it| it.file_name()));
+    assert_eq!(holders, [pid.as_str()]);
+    drop(strace);
+    reload.wait_for_success();
+    client.write_block(0, 1);
+}
+
 #[test]
 fn status_is_critical_while_a_guests_node_is_down() {
     let (cluster, node) = start_cluster();

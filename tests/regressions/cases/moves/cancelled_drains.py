@@ -4,7 +4,7 @@ import time
 
 from cases.naming.recovered_names import wipe_etcd
 from harness.deployment import Deployment, read_store
-from harness.verdicts import check_promise, register_case, wait_until
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 
 @register_case()
@@ -34,7 +34,10 @@ def all_hosts_crash_after_cancel():
 
 @register_case()
 def store_loss_without_witness_of_cancel():
-    """Only the store and the drained host know of the cancellation, and both then fail."""
+    """Only the store and the drained host know of the cancellation, and both then fail.
+
+    No running node has any evidence of it, so the drain resumes until that host returns.
+    """
     cluster = Deployment(4)
     cluster.create_volume()
     # Without a target, the replica stays on node3.
@@ -47,5 +50,11 @@ def store_loss_without_witness_of_cancel():
     wipe_etcd(cluster)
     cluster.start_etcd()
     cluster.start_nodes("node1", "node2", "node4")
-    has_moved = wait_until(lambda: "node4" in cluster.list_replica_hosts(), 45, 1)
-    check_promise(not has_moved, "the cancelled drain moved the replica of node3")
+    require_condition(lambda: "policy" in read_store(), 45, "the restored policy", 1)
+    cluster.start_nodes("node3")
+
+    def is_cancelled():
+        hosts = cluster.query_json("host list", via="node1")
+        return not any(host["is_draining"] for host in hosts)
+
+    check_promise(wait_until(is_cancelled, 30, 1), "the drain outlasts node3's return")

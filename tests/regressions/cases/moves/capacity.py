@@ -208,3 +208,30 @@ def sizes_are_checked_and_spread():
     assert cluster.try_cli("volume resize v0 --size 2TiB").returncode != 0
     cluster.run_cli("volume resize v0 --size 200GiB")
     cluster.run_cli("volume resize v0 --size 2TiB --allow-oversize")
+
+
+@register_case("dead", "full", core_count=2)
+def moves_stop_beside_an_unusable_rack(variant):
+    """Every volume has a majority in one rack, and the third rack cannot take a replica."""
+    settings = {**SMALL_DISKS, "replace_delay": "2s"}
+    if variant == "full":
+        settings |= {"node3.capacity": "24MiB", "node6.capacity": "24MiB"}
+    cluster = DevCluster(6, settings, options="--racks 3")
+    assert cluster.nodes["node3"].rack == cluster.nodes["node6"].rack
+    cluster.run_cli("rebalance pause")
+    for name in create_beside_empty_hosts(cluster, ["node3", "node6"], 6, "20MiB"):
+        cluster.fill_volume("node1", 20, name)
+    if variant == "dead":
+        cluster.kill_nodes("node3", "node6")
+        del cluster.nodes["node3"], cluster.nodes["node6"]
+    cluster.run_cli("rebalance resume")
+    time.sleep(15)
+    count = count_moves(cluster)
+    time.sleep(15)
+    report = cluster.read_json("rebalance status")
+    check_promise(
+        count == count_moves(cluster) <= 3
+        and not report["planned"] + report["running"],
+        f"{count} moves, then {count_moves(cluster)}, and {report}",
+    )
+    assert len(cluster.read_json("volume list --state healthy")) == 6

@@ -1,14 +1,16 @@
 """A drain ends when its host is empty and not before, and a cancelled drain stays cancelled."""
 
 import shutil
+import signal
 import time
+from itertools import pairwise
 
 from harness.deployment import Deployment, read_store, run_etcdctl
 from harness.dev_cluster import DevCluster
 from harness.disks import XFS_DISK, LoopDisk
 from harness.guest import Guest
 from harness.network import isolate_node, restart_with_own_group
-from harness.processes import read_log, run_command
+from harness.processes import read_log, run_command, start_process
 from harness.verdicts import (
     Skipped,
     check_promise,
@@ -133,6 +135,24 @@ def volume_that_moved_back():
     time.sleep(70)
     cluster.kill_nodes(source)
     check_drain_ends(cluster, source, 90, first)
+
+
+@register_case()
+def target_pauses_during_drain():
+    """One survey shows only two hosts that admit replicas, which must not end the command."""
+    cluster = DevCluster(4)
+    cluster.create_volume(nodes=["node1", "node2", "node3"], size="16MiB")
+    cluster.fill_volume("node1", 8)
+    cluster.wait_until_healthy()
+    cluster.run_cli("host resync-limits --max-rate 1MiB")
+    command = cluster.build_command("host drain node3", via="node1")
+    drain = start_process(*command, log_name="drain")
+    require_condition(lambda: cluster.show_volume()["is_moving"], 60, "the move")
+    cluster.signal_nodes(signal.SIGSTOP, "node4")
+    time.sleep(2.5)
+    cluster.signal_nodes(signal.SIGCONT, "node4")
+    returncode = drain.wait(120)
+    check_promise(returncode == 0, f"the drain has {returncode=}: {read_log('drain')}")
 
 
 def start_slow_drain_of_dead_host(mib_count):
@@ -275,22 +295,23 @@ def host_with_failed_state_disk():
     assert cluster.get_metrics("node3")["qvol_disk_unavailable"] == 1
 
 
-@register_case()
-def replaced_host_returns_after_two_more_replacements():
-    """No disk is rolled back. Three voters are replaced while down, and the controller moves 20 times."""
-    cluster = DevCluster(6)
-    cluster.create_volume(nodes=["node1", "node2", "node6"])
-    cluster.fill_volume("node6", 1)
+@register_case("2", "8")
+def replaced_host_returns_after_more_replacements(count):
+    """No disk is rolled back. node3 and `count` more voters are replaced while down, and the controller moves 20 times."""
+    names = [f"node{index}" for index in range(3, 5 + int(count))]
+    cluster = DevCluster(2 + len(names))
+    cluster.create_volume(nodes=["node1", "node2", "node3"])
+    cluster.fill_volume("node3", 1)
     cluster.fill_volume("node1", 1)
     time.sleep(4)
-    for source, target in (("node6", "node3"), ("node3", "node4"), ("node4", "node5")):
+    for source, target in pairwise(names):
         cluster.stop_nodes(source)
         cluster.restart_nodes("node1")
         cluster.write_block("node1")
         cluster.retry_cli(f"volume move disk --from {source} --to {target}")
-        for name in ["node2", "node1"] * (10 if source == "node6" else 0):
+        for name in ["node2", "node1"] * (10 if source == "node3" else 0):
             cluster.connect_at_controller(name).disconnect()
-    cluster.start_nodes("node6")
+    cluster.start_nodes("node3")
     time.sleep(15)
     kinds = cluster.list_problem_kinds()
     check_promise("replica_diverged" not in kinds, f"status has {kinds}")

@@ -138,8 +138,11 @@ def commands_do_not_prefer_old_volume():
     find_delete_command(cluster, "name_conflict", old_id)
     cluster.kill_nodes("node4", "node5")
     time.sleep(10)
-    export = cluster.query_json("volume uri disk --node node1")["guest_export"]
-    check_promise(new_id in export, f"`volume uri` prints {export}")
+    result = cluster.try_cli("volume uri disk --node node1 --format qemu")
+    check_promise(
+        result.returncode != 0 and new_id in result.text,
+        f"`volume uri` says {result.text!r}",
+    )
     problems = cluster.query_json("status")["problems"]
     actions = [it["action"] for it in problems if it["kind"] == "leftover_volume"]
     check_promise(new_id not in " ".join(actions), f"status advises {actions}")

@@ -1,10 +1,12 @@
 """Status stays short and names things as an operator knows them."""
 
 import json
+import os
 import time
 
 from harness.dev_cluster import DevCluster
 from harness.disks import VOLATILE_DISK, XFS_DISK
+from harness.guest import Guest
 from harness.processes import get_program, run_command, start_process
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
@@ -101,15 +103,58 @@ def hung_idle_disk():
     require_condition(lambda: not is_reported(), 100, "the end of the problem", 2)
 
 
-@register_case(timeout=480)
-def idle_device_fails_only_writes():
-    """node3's device still reads, and its file system has nothing left to write."""
+@register_case("ok_to_stop", "write")
+def idle_device_fails_only_writes(trigger):
+    """No read shows that fault, so `ok-to-stop` and the next write each must."""
     cluster = DevCluster(disk=VOLATILE_DISK, disk_nodes=["node3"])
     cluster.create_volume()
     cluster.write_block("node1")
-    time.sleep(60)
-    run_command("sync", "--file-system", cluster.disks["node3"].mount_point)
-    assert cluster.list_problem_kinds() == []
+    cluster.wait_until_healthy()
+    cluster.retry_cli("host ok-to-stop node2")
     cluster.disks["node3"].send_command("write_error 1")
-    kinds = wait_until(cluster.list_problem_kinds, 310, 10)
-    check_promise(kinds and "disk_unavailable" in kinds, f"status has {kinds}")
+    if trigger == "ok_to_stop":
+        result = cluster.try_cli("host ok-to-stop node2")
+        check_promise(result.returncode != 0, "ok-to-stop counts on node3")
+    cluster.write_block("node1")
+    is_reported = wait_until(
+        lambda: "disk_unavailable" in cluster.list_problem_kinds(), 30, 1
+    )
+    check_promise(is_reported, f"status has {cluster.list_problem_kinds()}")
+
+
+@register_case("frontend", "host")
+def attach_is_named_and_its_death_is_reported(role):
+    """The hosts that keep the status of `qvol attach` may hold no replica."""
+    cluster = DevCluster(8)
+    cluster.create_volume(nodes=MEMBERS)
+    credentials = cluster.directory / "issued"
+    cluster.run_cli(f"cert issue frontend hv --output-directory {credentials}")
+    if role == "host":
+        credentials = cluster.nodes["node8"].arguments[-1]
+    path, attach = cluster.start_frontend("attach", "--credentials", credentials)
+    instance = f"{os.uname().nodename}:{path}"
+    export = cluster.read_json("volume uri disk")["guest_export"]
+    server = f"server.type=unix,server.path={path},export={export}"
+    options = f"-machine none -S -display none -name web -blockdev nbd,node-name=disk,{server}"
+
+    def list_clients():
+        clients = cluster.query_json("volume show disk")["clients"]
+        return [(it["host"], it["vm_name"]) for it in clients]
+
+    def list_causes():
+        problems = cluster.query_json("status")["problems"]
+        return [it["cause"] for it in problems if it["kind"] == "guest_node_down"]
+
+    start_process(get_program("QVOL_QEMU"), *options.split())
+    is_named = wait_until(lambda: list_clients() == [(instance, "web")], 30)
+    check_promise(is_named, f"the clients are {list_clients()}")
+    cluster.create_volume("busy", MEMBERS)
+    Guest(path, cluster.read_json("volume uri busy")["guest_export"])
+    assert list(cluster.read_json("upgrade status")["frontends"]) == [instance]
+    check_promise(not wait_until(list_causes, 8, 0.5), "a live guest is reported")
+    attach.kill()
+    causes = wait_until(list_causes, 30, 0.5)
+    check_promise(causes and instance in causes[0], f"status has {causes}")
+    assert cluster.read_json("upgrade status")["frontends"] == {}
+    cluster.start_frontend("attach", "--credentials", credentials)
+    check_promise(wait_until(lambda: not list_causes(), 30), "the problem stays")

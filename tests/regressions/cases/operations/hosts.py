@@ -63,6 +63,26 @@ def boot_without_disk():
 
 
 @register_case()
+def only_disk_is_refused():
+    """node1's directory is empty at its start. Its guest writes, and the disk serves once it is back."""
+    cluster = Deployment()
+    cluster.create_volume()
+    cluster.write_block("node1", "old")
+    cluster.kill_nodes("node1")
+    directory = cluster.nodes["node1"].data_directory
+    original = directory.rename(directory.with_name("original"))
+    directory.mkdir()
+    cluster.start_nodes("node1")
+    cluster.write_block("node1", "new")
+    assert "disk_unavailable" in cluster.list_problem_kinds()
+    original.rename(directory)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("node2")
+    check_promise(cluster.try_read_label("node1") == "new", "the block is lost")
+    check_promise(not (lines := cluster.search_logs("stops voting")), f"{lines=}")
+
+
+@register_case()
 def disk_removed():
     """The container has no udev, so `systemctl stop` queues the job that a removed device causes."""
     cluster = RoutedCluster()

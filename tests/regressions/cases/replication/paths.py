@@ -70,12 +70,12 @@ def renumbered_hosts(variant):
     """Two hosts that are known by name restart at new addresses. The third dies."""
     cluster = RoutedCluster(has_names=True, late_nodes=["node1"])
     time.sleep(3)
-    restart_at_address(cluster, "node2", "10.77.1.2", 3)
+    restart_at_address(cluster, "node2", "10.66.1.2", 3)
     cluster.start_nodes("node1")
     cluster.wait_for_hosts()
     guests = [start_guest(cluster, name, cluster.nodes) for name in ("node2", "node3")]
     time.sleep(5)
-    restart_at_address(cluster, "node3", "10.77.1.3", 3)
+    restart_at_address(cluster, "node3", "10.66.1.3", 3)
     time.sleep(30)
     if variant == "with_queries":
         # These queries can open further connections between the hosts.
@@ -93,7 +93,7 @@ def status_after_address_change():
     cluster = RoutedCluster(has_names=True)
     start_guest(cluster, "node1", cluster.nodes)
     time.sleep(8)
-    restart_at_address(cluster, "node2", "10.77.1.2", 5)
+    restart_at_address(cluster, "node2", "10.66.1.2", 5)
     time.sleep(135)
     check_status_settles(cluster, 10)
 

@@ -159,6 +159,24 @@ def short_resync_beside_rebuild():
 
 
 @register_case()
+def flapping_host():
+    """Each outage is shorter than `replace_delay`, and each return too short for the resync."""
+    cluster = DevCluster(4, {"replace_delay": "8s", **SLOW_RESYNC})
+    cluster.create_volume(size="80MiB")
+    cluster.kill_nodes("node3")
+    cluster.fill_volume("node1", 80)
+    for _ in range(4):
+        cluster.start_nodes("node3")
+        time.sleep(3)
+        cluster.kill_nodes("node3")
+        time.sleep(3)
+        if "node4" in cluster.list_replica_hosts():
+            break
+    hosts = cluster.list_replica_hosts()
+    check_promise("node4" in hosts, f"after four outages, the replicas are on {hosts}")
+
+
+@register_case()
 def obsolete_replacement():
     """node3 returns while node4 is rebuilt in its place. node2 then loses its disk, and later node1 dies."""
     cluster = DevCluster(4, {"replace_delay": "10s", **SLOW_RESYNC})

@@ -203,7 +203,7 @@ def slowly_confirmed_recovery_of_damaged_tail():
 
 @register_case()
 def crash_in_joint_step():
-    """The controller's host and the new voter crash. Two of the three old voters remain."""
+    """The controller's host and the new voter crash. The others cannot know the step's outcome."""
     cluster = DevCluster(4, {"wal_size": "8MiB"})
     cluster.create_volume()
     cluster.connect_at_controller().disconnect()
@@ -227,11 +227,11 @@ def crash_in_joint_step():
     if not wait_until(run_step, 30, 0):
         raise Skipped("the move did not reach its joint step")
     cluster.kill_nodes("node1", "node4")
-    outcome = cluster.try_write_block("node2", timeout=35)
-    check_promise(
-        outcome == "done",
-        f"with two old voters up and complete, a write gave {outcome}",
-    )
+    outcome = cluster.try_write_block("node2", timeout=5)
+    check_promise(outcome == "timeout", f"with one majority, a write gave {outcome}")
+    cluster.start_nodes("node4")
+    outcome = cluster.try_write_block("node2", timeout=10)
+    check_promise(outcome == "done", f"with both majorities, a write gave {outcome}")
 
 
 @register_case()

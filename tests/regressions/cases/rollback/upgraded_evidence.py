@@ -127,3 +127,29 @@ def second_upgrade_without_reboot():
     upgrade_cluster(cluster, *cluster.nodes)
     labels = [cluster.try_read_label("node1", it, timeout=15) for it in (None, "idle")]
     check_promise(labels == ["new", "idle"], f"the volumes read as {labels}")
+
+
+@register_case()
+def first_start_ends_before_its_marker():
+    """node2 has started without its marker under 0.2.0, so only an alias has one."""
+    cluster = Deployment(program="QVOL_0_2_0")
+    state_directory = cluster.nodes["node2"].state_directory
+    cluster.stop_nodes("node2")
+    for path in state_directory.rglob("*.marker"):
+        path.unlink()
+    cluster.start_nodes("node2")
+    cluster.create_volume(size="16MiB")
+    cluster.write_block("node1")
+    cluster.wait_until_healthy()
+    cluster.stop_nodes(*cluster.nodes)
+    run_command("mount", "--bind", "-o", "ro", state_directory, state_directory)
+    upgrade_cluster(cluster)
+    cluster.start_nodes("node2", wait=False)
+    require_condition(
+        lambda: cluster.search_logs("marker can be saved"), 30, "the start"
+    )
+    cluster.kill_nodes("node2")
+    run_command("umount", "--lazy", state_directory)
+    cluster.start_nodes("node1", "node2")
+    label = cluster.try_read_label("node1", timeout=15)
+    check_promise(label == "data", f"a read gave {label!r}")

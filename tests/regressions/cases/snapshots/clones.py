@@ -1,16 +1,26 @@
 """Clones stay exact without their parent and the store, through damage and on full disks."""
 
+import json
 import os
 import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cases.snapshots.commands import INVALID, NOT_FOUND, REFUSED, check_exit_codes
 from cases.storage.full_disks import fill_disks
-from harness.blocks import BLOCK_SIZE, MIB, build_block
+from harness.blocks import BLOCK_SIZE, MIB, build_block, find_content
 from harness.dev_cluster import DevCluster
 from harness.nbd_client import TRIM, WRITE_ZEROES
 from harness.processes import run_command
 from harness.snapshots import ModelledVolume, read_export
-from harness.verdicts import check_promise, register_case, require_condition
+from harness.verdicts import (
+    check_promise,
+    log_message,
+    register_case,
+    require_condition,
+    wait_until,
+)
 
 FIRST_HOSTS = "node1,node2,node3"
 
@@ -140,6 +150,43 @@ def damaged_image_and_recovery():
     check_content(cluster, recovered, content, "node2")
 
 
+@register_case("named", "generated")
+def right_after_the_loss_of_a_holder(naming):
+    cluster = DevCluster(5)
+    content, _ = create_golden_image(cluster)
+    cluster.run_cli("volume clone disk/golden first", "node1")
+    cluster.kill_nodes(cluster.list_replica_hosts("first")[-1])
+    option = "--generate-name" * (naming == "generated")
+    result = cluster.try_cli(
+        f"volume clone disk/golden next {option} --json", via="node1"
+    )
+    check_promise(result.returncode == 0, f"the clone's result is {result.text}")
+    check_content(cluster, json.loads(result.stdout)[0]["name"], content)
+
+
+@register_case()
+def last_intact_image_block_on_a_stopped_host():
+    cluster = DevCluster(4, {"wal_size": "4MiB"})
+    content, _ = create_golden_image(cluster)
+    cluster.run_cli(f"volume clone disk/golden vm --nodes {FIRST_HOSTS}")
+    cluster.run_cli("volume delete disk")
+    cluster.stop_nodes("node3")
+    for node in ("node1", "node2"):
+        cluster.find_block(node, "golden")
+        while find_content(cluster.list_block_files(node), build_block("golden", 0)):
+            cluster.corrupt_block(node, "golden")
+    cluster.try_cli("volume scrub vm")
+
+    def is_reported():
+        problems = cluster.query_json("status")["problems"]
+        return any(it["subject"] == "image disk/golden" for it in problems)
+
+    check_promise(wait_until(is_reported, 30), "the status names the image")
+    cluster.start_nodes("node3")
+    check_promise(wait_until(lambda: not is_reported(), 30), "the problem clears")
+    check_content(cluster, "vm", content)
+
+
 @register_case()
 def revert_and_removal_of_a_disk_and_a_host():
     cluster = DevCluster(5)
@@ -222,3 +269,26 @@ def holders_grow_with_the_clones():
         "a copy on each host",
     )
     check_content(cluster, "job-64", content)
+
+
+@register_case(core_count=2)
+def concurrent_clones_need_neither_parent_nor_all_hosts():
+    """Among 24 hosts, each clones the image that it holds. The store and the parent's hosts hang."""
+    cluster = DevCluster(24, {"wal_size": "8MiB"})
+    content, snapshot_id = create_golden_image(cluster, MIB * 2)
+    cluster.run_cli("image publish disk/golden --hosts all")
+    cluster.run_cli("dev store stall")
+    cluster.signal_nodes(signal.SIGSTOP, *FIRST_HOSTS.split(","))
+
+    def clone_and_read(node):
+        command = (
+            f"volume clone disk/golden:{snapshot_id} boot --generate-name --near {node}"
+        )
+        start_time = time.monotonic()
+        name = cluster.run_cli(command, via=node).stdout.strip()
+        log_message(f"{name} took {time.monotonic() - start_time:.3f} s")
+        return read_export(cluster, name, node) == content
+
+    with ThreadPoolExecutor(4) as executor:
+        results = list(executor.map(clone_and_read, list(cluster.nodes)[3:]))
+    check_promise(all(results), f"the clones equal the image: {results}")

@@ -140,13 +140,20 @@ def repeatable_volume_commands():
     assert cluster.read_json("volume list") == []
 
 
-@register_case()
-def dead_member_delays_no_snapshot():
+@register_case("store_up", "store_down")
+def dead_member_delays_no_snapshot(variant):
     """A survey waits 1 s for a host that does not answer."""
     cluster = DevCluster(3)
     cluster.create_volume()
     cluster.connect_at_controller().close()
     cluster.kill_nodes("node3")
+    if variant == "store_down":
+        cluster.run_cli("dev store stall")
+        require_condition(
+            lambda: not cluster.query_json("status")["store"]["is_available"],
+            30,
+            "the store's outage",
+        )
     durations = []
     for index in range(10):
         start_time = time.monotonic()

@@ -2,8 +2,7 @@
 
 from harness.blocks import MIB
 from harness.dev_cluster import DevCluster
-from harness.processes import read_log
-from harness.verdicts import check_promise, register_case, wait_until
+from harness.verdicts import check_promise, register_case
 
 
 @register_case("ample", "full")
@@ -17,10 +16,12 @@ def ext4_with_data_journaling(variant):
     if variant == "full":
         disk.fill_free_space()
     disk.remount("data=journal")
-    cluster.start_nodes("node1", wait=False)
-    has_exited = wait_until(lambda: not cluster.is_node_running("node1"), 20)
-    log = read_log("node1")
-    check_promise(has_exited and "data=journal" in log, f"{has_exited=}: {log[-300:]}")
+    cluster.start_nodes("node1")
+    [state] = cluster.read_json("disk list")[:1]
+    check_promise(
+        state["state"] != "up" and "data=journal" in state["error"], f"{state=}"
+    )
+    cluster.stop_nodes("node1")
     (disk.mount_point / "filler").unlink(missing_ok=True)
     disk.remount("data=ordered")
     cluster.start_nodes("node1")

@@ -337,7 +337,7 @@ def mapped_start_with_long_wal():
 
 @register_case(core_count=2)
 def large_record_in_smallest_wal():
-    """The most fences, 512, enlarge one volume's record. The config accepts a WAL of 1 MiB."""
+    """The most fences, 512, enlarge one volume's record. A `wal_size` of 1 MiB counts as 2 MiB."""
     cluster = DevCluster(3, {"wal_size": "1MiB"})
     for name in ("disk", "other"):
         cluster.create_volume(name)
@@ -375,7 +375,11 @@ def mapped_overwrite_beside_many_replicas(variant):
         "POST", "/v1/volumes", {"names": names, "size_bytes": MIB}
     )
     assert status < 300, body
-    assert cluster.get_host("node1")["replica_count"] == replica_count
+    require_condition(
+        lambda: cluster.get_host("node1")["replica_count"] == replica_count,
+        30,
+        f"{replica_count} replicas on node1",
+    )
     client = cluster.connect_client()
     fill_disks(client)
     requests = [(WRITE, it % 8 * MIB, b"o" * MIB) for it in range(64)]
@@ -387,7 +391,10 @@ def mapped_overwrite_beside_many_replicas(variant):
 
 @register_case()
 def migration_without_ballast():
-    """Another program has taken all space, and that of the ballast, before the upgrade from 0.1.0."""
+    """Another program has taken all space, and that of the ballast, before the upgrade from 0.1.0.
+
+    The disks wait, and serve without a restart once the space that the upgrade needs is free.
+    """
     cluster = DevCluster(
         3, {"wal_size": "8MiB"}, program="QVOL_OLD", disk={"size": 96 * MIB}
     )
@@ -400,6 +407,10 @@ def migration_without_ballast():
     cluster.program = get_program()
     cluster.start_nodes(*cluster.nodes, wait=False)
     time.sleep(3)
+    label = cluster.try_read_label("node1", timeout=5)
+    check_promise(label in ("data", "timeout"), f"without space, a read gave {label}")
+    for disk in cluster.disks.values():
+        (disk.mount_point / "filler").unlink()
     label = cluster.try_read_label("node1", timeout=20)
     check_promise(label == "data", f"a read gave {label}")
 

@@ -12,7 +12,7 @@ from harness.dev_cluster import DevCluster
 from harness.disks import MKFS_COMMANDS, LoopDisk, attach_loop_device
 from harness.nbd_client import TRIM, WRITE
 from harness.processes import create_directory, get_program, run_command
-from harness.verdicts import check_promise, register_case, require_condition
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 NAMES = ("node1", "node2", "node3")
 DEVICE_SIZE = 160 * MIB
@@ -112,17 +112,29 @@ def kills_under_load(sector_size):
     check_no_damage(cluster)
 
 
-@register_case()
-def power_cuts():
-    """All three devices drop their caches after a write is acknowledged."""
-    disks = [LoopDisk(DEVICE_SIZE, None, is_volatile=True) for _ in NAMES]
+def create_volatile_disk():
+    return LoopDisk(DEVICE_SIZE, None, is_volatile=True)
+
+
+def get_image_path(device):
+    path = Path(f"/sys/block/{Path(device).name}/loop/backing_file")
+    return Path(path.read_text().strip())
+
+
+@register_case("0", "20")
+def power_cuts(flush_error_rate):
+    """All three devices drop their caches after a write is acknowledged, and at each failed flush."""
+    disks = [create_volatile_disk() for _ in NAMES]
     cluster, _ = start_cluster([disk.device for disk in disks])
     expected = bytearray(32 * MIB)
     for seed in range(4):
+        for disk in disks:
+            disk.send_command(f"flush_error {flush_error_rate}")
         with cluster.connect_client("node3") as client:
             write_at_random(client, expected, seed, 150)
         for disk in disks:
             disk.send_command("cut")
+            disk.send_command("flush_error 0")
         cluster.kill_nodes(*NAMES)
         for disk in disks:
             disk.send_command("restore")
@@ -147,8 +159,7 @@ def full_device():
     cluster.kill_nodes(*NAMES)
     cluster.start_nodes(*NAMES)
     check_content(cluster, expected)
-    image = Path(f"/sys/block/{Path(devices['node1']).name}/loop/backing_file")
-    image = Path(image.read_text().strip())
+    image = get_image_path(devices["node1"])
     full_bytes = image.stat().st_blocks * 512
     with cluster.connect_client("node3") as client:
         client.complete_requests([(TRIM, 0, len(expected))])
@@ -181,10 +192,12 @@ def damaged_superblocks():
 def check_start_is_refused(cluster, device, expected_text):
     """node1 has --format-if-empty."""
     content = read_device(device)
-    result = run_command(
-        cluster.program, *cluster.nodes["node1"].arguments, check=False
+    cluster.start_nodes("node1")
+    [state] = cluster.read_json("disk list")[:1]
+    check_promise(
+        state["state"] != "up" and expected_text in state["error"], f"{state=}"
     )
-    check_promise(result.returncode and expected_text in result.text, result.text)
+    cluster.stop_nodes("node1")
     check_promise(read_device(device) == content, f"the node wrote to {device}")
 
 
@@ -279,8 +292,8 @@ def moved_devices():
     cluster.write_block("node3")
     cluster.kill_nodes(*NAMES)
     for device in devices.values():
-        image = Path(f"/sys/block/{Path(device).name}/loop/backing_file").read_text()
-        cluster.edit_config(f'"{device}"', f'"{attach_loop_device(image.strip())}"')
+        new_device = attach_loop_device(get_image_path(device))
+        cluster.edit_config(f'"{device}"', f'"{new_device}"')
     cluster.start_nodes(*NAMES)
     check_promise(cluster.try_read_label("node3") == "data", "the block is lost")
     check_no_damage(cluster)
@@ -312,3 +325,94 @@ def added_device():
     cluster.wait_until_healthy()
     cluster.stop_nodes("node2")
     check_promise(cluster.try_read_label("node1") == "data", "the block is lost")
+
+
+@register_case()
+def bad_sectors_in_records():
+    """One copy of a record is unreadable: of the superblock, of the label, and of one that is unused."""
+    disk = create_volatile_disk()
+    cluster, _ = start_cluster([disk.device, create_device(), create_device()])
+    cluster.write_block("node3")
+    cluster.wait_until_healthy()
+    cluster.stop_nodes("node2")
+    for offset in (0, MIB, 1536 * KIB):
+        cluster.kill_nodes("node1")
+        disk.send_command(f"bad_start {offset // 512}")
+        disk.send_command(f"bad_end {offset // 512 + 8}")
+        cluster.start_nodes("node1")
+        label = cluster.try_read_label("node3", timeout=15)
+        check_promise(label == "data", f"with a bad {offset=}, a read gave {label}")
+
+
+def resize_device(device, size):
+    os.truncate(get_image_path(device), size)
+    run_command("losetup", "--set-capacity", device)
+
+
+@register_case()
+def resized_devices():
+    """node1's device loses an unused part of its data file, and then gets more than it had."""
+    cluster, devices = start_cluster()
+    cluster.write_block("node3")
+    cluster.wait_until_healthy()
+    resize_device(devices["node1"], DEVICE_SIZE - 10 * MIB)
+    is_reported = wait_until(
+        lambda: "disk_unavailable" in cluster.list_problem_kinds(), 20
+    )
+    check_promise(is_reported, "status does not report the device")
+    cluster.kill_nodes("node1", "node2")
+    resize_device(devices["node1"], 2 * DEVICE_SIZE)
+    cluster.start_nodes("node1")
+    check_promise(cluster.try_read_label("node1") == "data", "the block is lost")
+
+
+@register_case()
+def reformatted_devices():
+    """Another cluster formats the devices after a crash. They keep its predecessor's WALs and data."""
+    cluster, devices = start_cluster()
+    with cluster.connect_client("node3") as client:
+        write_at_random(client, bytearray(32 * MIB), 0, 300)
+    cluster.kill_nodes(*NAMES)
+    for device in devices.values():
+        write_device(device, 0, bytes(8 * MIB))
+        write_device(device, DEVICE_SIZE - 512, b"EFI PART")
+    cluster, _ = start_cluster(list(devices.values()))
+    is_erased = not any(read_device(devices["node1"])[-512:])
+    check_promise(is_erased, "the format has left a backup GPT")
+    expected = bytearray(32 * MIB)
+    with cluster.connect_client("node3") as client:
+        client.write(512, b"partial")
+        expected[512:519] = b"partial"
+        write_at_random(client, expected, 1, 20)
+    cluster.kill_nodes(*NAMES)
+    cluster.start_nodes(*NAMES)
+    check_content(cluster, expected)
+    counts = [it["replica_count"] for it in cluster.read_json("disk list")]
+    check_promise(counts == [1, 1, 1], f"the disks have replica {counts=}")
+    check_no_damage(cluster)
+
+
+@register_case()
+def table_is_lost_after_a_change():
+    """The node is killed as soon as it has answered. Its slow devices hold the only backups."""
+    disks = [create_volatile_disk() for _ in range(2)]
+    for disk in disks:
+        format_device(disk.device)
+    cluster = DevCluster(3, {"node1.data_directory": disks[0].device})
+    cluster.run_cli(f"disk add node1 {disks[1].device}")
+    time.sleep(1)
+    for disk in disks:
+        disk.send_command("io_delay 50000")
+    cluster.run_cli("disk drain node1 1 --no-wait")
+    cluster.kill_nodes("node1")
+    for disk in disks:
+        disk.send_command("io_delay 0")
+    [table_path] = cluster.nodes["node1"].state_directory.rglob("disks.json")
+    table_path.unlink()
+    cluster.start_nodes("node1")
+
+    def list_states():
+        return [disk["state"] for disk in cluster.read_json("disk list")[:2]]
+
+    is_kept = wait_until(lambda: list_states() == ["up", "draining"], 10)
+    check_promise(is_kept, f"the disks are {list_states()}")

@@ -376,6 +376,12 @@ def another_program_has_filled_the_disks(variant):
     restart_on_new_version(cluster)
     label = cluster.try_read_label("node1", timeout=20)
     check_promise(label == "data", f"a read gave {label!r}")
+    require_condition(
+        lambda: "waiting for space" in cluster.try_cli("status --all").text,
+        20,
+        "an import that waits for space",
+        1,
+    )
     for disk in cluster.disks.values():
         (disk.mount_point / "filler").unlink()
     wait_for_imports(cluster)
@@ -582,6 +588,10 @@ def block_is_unreadable(variant):
             cluster.try_read_label("node1", index=1),
         )
         check_promise(states == expected and label == "zeroes", f"{states=}, {label=}")
+        imports = {it["node"]: it for it in cluster.read_json("status")["imports"]}
+        assert imports["node2"]["blocked_offset"] == BLOCK_SIZE, imports
+        assert imports["node1"]["unconfirmed_offset"] in (0, BLOCK_SIZE), imports
+        assert "import_blocked" in cluster.list_problem_kinds()
         cluster.retry_cli("volume move disk --from node2 --to node4")
     wait_for_imports(cluster)
     labels = [cluster.try_read_label("node1", index=index) for index in range(2)]

@@ -72,7 +72,10 @@ def upgrade_in_place_causes_no_doubt(action):
 
 @register_case()
 def colliding_write_and_one_lost_host():
-    """node1 and node2 acknowledge a block with the CRC32C of zeroes under 0.1.0 and crash. node2 never returns."""
+    """node1 and node2 acknowledge a block with the CRC32C of zeroes under 0.1.0 and crash.
+
+    node1 cannot tell that from a torn write, so the volume waits for node2.
+    """
     cluster = Deployment(program="QVOL_OLD")
     cluster.create_volume(size="64MiB")
     client = cluster.connect_at_controller()
@@ -81,4 +84,10 @@ def colliding_write_and_one_lost_host():
     time.sleep(2)
     client.write_block(0, "new")
     cluster.kill_nodes("node1", "node2")
-    check_upgraded_majority(cluster, "node1", "node3")
+    cluster.program = get_program()
+    cluster.start_nodes("node1", "node3")
+    label = cluster.try_read_label("node1", timeout=10)
+    check_promise(label in ("new", "timeout"), f"without node2, a read gave {label!r}")
+    check_upgraded_majority(cluster, "node2")
+    label = cluster.try_read_label("node1")
+    check_promise(label == "new", f"with node2, a read gave {label!r}")

@@ -119,6 +119,11 @@ def guest_that_has_not_written_since_failover(variant):
     check_io(guest, "read -P 1 0 4k")
     time.sleep(2)
     if variant == "handover":
+        require_condition(
+            lambda: len(cluster.show_volume()["connected_clients"]) == 1,
+            30,
+            "0.2.0 to drop the dead guest's connection",
+        )
         (client,) = cluster.show_volume()["connected_clients"]
         cluster.retry_cli(f"volume handover disk --client {client}")
     cluster.upgrade_nodes("node1", "node2", "node3")

@@ -6,7 +6,15 @@ import shlex
 import time
 
 from harness.dev_cluster import DevCluster
-from harness.libvirt import HOOK_PATH, SOCKET_PATH, Host, boot_hosts, write_domain
+from harness.libvirt import (
+    HOOK_PATH,
+    SOCKET_PATH,
+    Host,
+    boot_hosts,
+    check_file_system,
+    create_image,
+    write_domain,
+)
 from harness.processes import create_directory, run_command, start_process
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
@@ -15,12 +23,6 @@ SUITES = {"9.0": "bookworm", "11.3": "trixie"}
 TCP_ENDPOINT = "--node node3 --tcp"
 MOVE = "--live --persistent --undefinesource"
 register_libvirt_case = register_case(*SUITES, timeout=300, core_count=3)
-
-
-def create_image():
-    path = create_directory() / "image"
-    run_command("mke2fs", "-q", "-t", "ext4", path, "64M")
-    return path
 
 
 class Site:
@@ -62,29 +64,29 @@ class Site:
         """Shuts the guest down, and checks the file system that it leaves."""
         host.wait_for_progress()
         host.shut_down_guest()
-        path = create_directory() / "image"
-        run_command("nbdcopy", self.cluster.get_uri("node3"), path)
-        result = run_command("e2fsck", "-fn", path, check=False)
-        checksums = run_command("debugfs", "-R", "cat /checksums", path).stdout
-        check_promise(
-            result.returncode == 0 and "/mnt/file0" in checksums,
-            f"e2fsck returned {result.returncode}, and {checksums[:50]=}",
-        )
+        check_file_system(self.cluster.get_uri("node3"))
 
 
 def format_migration(destination, options=MOVE, name="vm"):
     return f"migrate {options} {name} {destination.uri} tcp://127.0.0.1"
 
 
-def abort_migration(cluster, source, destination, abort):
-    """Calls `abort` during the transfer."""
+def start_slow_migration(source, destination, options=MOVE):
+    """Returns virsh's process, once the transfer has begun."""
     source.run_virsh("migrate-setspeed vm 1")
-    process = start_process(*source.build_virsh_command(format_migration(destination)))
+    command = format_migration(destination, options)
+    process = start_process(*source.build_virsh_command(command))
     require_condition(
         lambda: "Data processed" in source.try_virsh("domjobinfo vm").text,
         30,
         "the transfer",
     )
+    return process
+
+
+def abort_migration(cluster, source, destination, abort):
+    """Calls `abort` during the transfer."""
+    process = start_slow_migration(source, destination)
     assert cluster.show_volume()["successor"]["client"]
     abort()
     assert process.wait(60) != 0
@@ -106,11 +108,12 @@ def precopy_and_postcopy(version):
         and second.list_exports("--inactive") == static_exports,
         f"the running domain has {exports=}",
     )
-    second.run_virsh("migrate-setspeed vm 1")
-    options = (
-        f"{MOVE} --postcopy --timeout 1 --timeout-postcopy --postcopy-bandwidth 20"
-    )
-    second.run_virsh(format_migration(first, options))
+    # The switch of --timeout-postcopy fails if the transfer has not begun by then.
+    options = f"{MOVE} --postcopy --postcopy-bandwidth 20"
+    process = start_slow_migration(second, first, options)
+    second.run_virsh("migrate-postcopy vm")
+    returncode = process.wait(120)
+    check_promise(returncode == 0, f"the post-copy migration has {returncode=}")
     site.verify_disk(first)
     first.run_virsh("start vm")
     first.wait_for_progress()

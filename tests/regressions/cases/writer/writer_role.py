@@ -372,3 +372,17 @@ def guests_share_volume_until_one_writes():
     for guest in (second, reader):
         check_write_fails(guest)
     check_io(start_guest(cluster, "node4", "unix"), "aio_read -P 1 0 4k")
+
+
+@register_case()
+def guest_disconnects_its_recorded_connection_first():
+    """Its process goes on, as QEMU does after it has unplugged a disk that it had opened twice."""
+    cluster = start_cluster()
+    export = get_export(get_arguments(cluster, "node1", "unix"))
+    cluster.write_block("node1", export=export)
+    with cluster.connect_client("node1", export):
+        cluster.write_block("node1", export=export)
+        time.sleep(1)
+        assert cluster.show_volume()["writing_clients"]
+    is_released = wait_until(lambda: not cluster.show_volume()["writing_clients"], 10)
+    check_promise(is_released, "the guest keeps the role without a connection")

@@ -6,7 +6,9 @@
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use qvol_core::{VolumeChange, VolumeId, VolumeTable, list_volume_changes};
+use qvol_core::{
+    HostCall, NameKind, Reply, VolumeChange, VolumeId, VolumeTable, list_volume_changes,
+};
 
 use crate::{
     Guard, StoreError, Transaction,
@@ -29,6 +31,8 @@ struct NewListings {
     previous: Option<VolumeTable>,
     /// By name: the volume, and when to look for its replicas.
     unconfirmed: BTreeMap<String, (VolumeId, Duration)>,
+    /// The first catalog came from the store. Otherwise every listing is new to this node.
+    has_baseline: bool,
     was_store_unavailable: bool,
     next_expiry_time: Duration,
 }
@@ -47,6 +51,7 @@ impl NewListings {
     async fn check_catalog(&mut self, context: &Context) -> Result<(), Failure> {
         let catalog = context.io.get_local_catalog().await?;
         let now = context.io.get_time();
+        self.has_baseline |= self.previous.is_none() && catalog.store_version != (0, 0);
         self.record_changes(&catalog.volumes, now);
         // A node that has been away caches forgotten volumes, and lists them again as the reconciler.
         for name in std::mem::take(&mut context.syncer.state.borrow_mut().missing_names) {
@@ -69,7 +74,9 @@ impl NewListings {
                 self.next_expiry_time = now + EXPIRY_INTERVAL;
                 self.unconfirmed.retain(|_, (_, due_time)| now < *due_time + RETENTION);
             }
-            return Ok(());
+            if !self.has_forgotten_listing(context, &catalog.volumes, now).await? {
+                return Ok(());
+            }
         }
         if !context.syncer.state.borrow().is_repaired || !self.retain_unreported(context, now) {
             return Ok(());
@@ -107,6 +114,32 @@ impl NewListings {
         let removals =
             stream::iter(stale).map(|(name, volume)| remove_listing(context, name, volume));
         Ok(removals.buffer_unordered(MAX_CONCURRENT_REMOVAL_COUNT).try_collect::<()>().await?)
+    }
+
+    /// Whether a due listing of a generated name includes this host, which has neither its replica nor
+    /// its tombstone. The host forgets such a deletion without the store, so it must not rely on the
+    /// reconciler, whose cache may have had the listing all along.
+    async fn has_forgotten_listing(
+        &mut self,
+        context: &Context,
+        listed: &VolumeTable,
+        now: Duration,
+    ) -> Result<bool, Failure> {
+        let own = self.unconfirmed.iter().filter(|(name, (_, due_time))| {
+            self.has_baseline
+                && *due_time <= now
+                && NameKind::Generated.matches_name(name)
+                && listed.get(*name).is_some_and(|it| it.nodes.contains(&context.node))
+        });
+        for (name, volume) in Vec::from_iter(own.map(|(name, it)| (name.clone(), it.0))) {
+            match context.io.call_host(context.node, HostCall::ListCopies(volume)).await? {
+                Reply::Copies(it) if it.replicas.is_empty() && it.location.is_none() => {
+                    return Ok(true);
+                }
+                _ => _ = self.unconfirmed.remove(&name),
+            }
+        }
+        Ok(false)
     }
 
     fn record_changes(&mut self, listed: &VolumeTable, now: Duration) {

@@ -532,6 +532,16 @@ impl Membership {
         let get_rank = |node| self.silent_hosts.iter().position(|silent| *silent == node);
         let first_rank = candidates.iter().map(|it| get_rank(it.node)).min()?;
         candidates.retain(|it| get_rank(it.node) == first_rank);
+        // Any other host would first have to copy the clone's whole image.
+        let image = group.get_config().image.as_ref().map(|image| image.get_id());
+        let is_preferred = |it: &PlacementCandidate<'_>| {
+            image.is_some_and(|id| context.image_holders.contains(&(id, it.node)))
+                && outgoing.is_none_or(|member| member.node != it.node)
+                && (it.rack.is_empty() || !racks.contains(&it.rack))
+        };
+        if candidates.iter().any(is_preferred) {
+            candidates.retain(is_preferred);
+        }
         let size_bytes = group.get_config().size_bytes;
         choose_host(&candidates, &racks, size_bytes, INDEPENDENT_SAMPLE_COUNT, &mut context.rng)
     }

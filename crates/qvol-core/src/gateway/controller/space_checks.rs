@@ -203,10 +203,7 @@ impl Check {
         };
         let group = replication.get_group();
         let verdict = poll_full_members(context, group, |context, follower| {
-            // An unaligned end can take a table page, whatever the length of the discard.
-            match has_all_live_blocks(context, group, follower)
-                || get_whole_units(blocks.clone()) == blocks
-            {
+            match has_all_live_blocks(context, group, follower) {
                 true => Some(true),
                 false => self.poll_discard(context, group, follower, blocks.clone()),
             }

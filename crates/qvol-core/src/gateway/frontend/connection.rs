@@ -68,6 +68,8 @@ pub(super) struct Connection {
     pub has_held_role: bool,
     /// The peer has closed its socket, and writes before its NBD_CMD_DISC remain.
     pub is_draining: bool,
+    /// The recorded connection of the same process, whose NBD_CMD_DISC came while this one was open.
+    pub disconnected_sibling: Option<ConnectionNumber>,
 }
 
 impl Connection {
@@ -80,6 +82,7 @@ impl Connection {
             has_sent_write: false,
             has_held_role: false,
             is_draining: false,
+            disconnected_sibling: None,
         }
     }
 

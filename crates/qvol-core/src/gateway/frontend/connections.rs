@@ -77,7 +77,11 @@ impl Connections {
     pub fn remove(&mut self, now: Duration, id: ConnectionId, kind: CloseKind) {
         let Some(connection) = self.connections.remove(&id) else { return };
         let has_claim = connection.has_sent_write && !connection.may_write();
+        let sibling = connection.disconnected_sibling;
         if let Some(departure) = connection.into_departure(kind) {
+            if let Some(connection) = sibling {
+                self.departures.insert(now, Departure { connection, ..departure.clone() }, false);
+            }
             self.departures.insert(now, departure, has_claim);
         }
         self.is_changed = true;
@@ -349,7 +353,10 @@ impl Connections {
         let mut needs_access = false;
         if !has_orphaned_writes {
             let is_connected = |departure: &Departure| {
-                self.connections.values().any(|it| it.cancels_departure(departure))
+                let other =
+                    self.connections.values_mut().find(|it| it.cancels_departure(departure));
+                let sibling = departure.client.is_guest().then_some(departure.connection);
+                other.map(|it| it.disconnected_sibling = sibling).is_some()
             };
             self.departures.start_reports(view, is_connected);
             needs_access = self.departures.list_reported().next().is_some();

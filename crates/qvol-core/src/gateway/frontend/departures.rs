@@ -90,7 +90,11 @@ impl Departures {
 
     /// Starts to report the departures that would change the config. It drops those for which
     /// `is_connected` holds, because another close will follow.
-    pub fn start_reports(&mut self, view: RoleView<'_>, is_connected: impl Fn(&Departure) -> bool) {
+    pub fn start_reports(
+        &mut self,
+        view: RoleView<'_>,
+        mut is_connected: impl FnMut(&Departure) -> bool,
+    ) {
         self.0.retain_mut(|PendingDeparture { departure, is_reported, .. }| {
             if *is_reported || !view.is_changed_by(departure) {
                 return true;

@@ -115,6 +115,9 @@ impl Request {
 pub(super) fn check_range(request: &IoRequest, size_bytes: u64) -> Option<Range<u64>> {
     let (offset, length) = match request {
         IoRequest::Write { offset, data } => (*offset, data.len() as u64),
+        IoRequest::WriteBlocks { first_block, data } => {
+            (first_block.checked_mul(BLOCK_BYTES)?, data.bytes.len() as u64)
+        }
         IoRequest::Read { offset, length }
         | IoRequest::Zero { offset, length }
         | IoRequest::Changes { offset, length, .. }

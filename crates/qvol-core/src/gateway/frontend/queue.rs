@@ -11,9 +11,9 @@ use super::{
     windows::{BusyBlocks, ReadLane, WINDOW_BYTES, WINDOW_COUNT},
 };
 use crate::{
-    ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, ReadKind, SnapshotId, Write,
-    context::Context, flow::SequenceMap, is_overlapping, protocol::session::WRITER_FLOW_BIT,
-    timing::RETRANSMIT_INTERVAL,
+    ConnectionId, Event, FrontendMessage, IoError, IoReply, IoRequest, Operation, ReadKind,
+    SnapshotId, Write, context::Context, flow::SequenceMap, is_overlapping,
+    protocol::session::WRITER_FLOW_BIT, timing::RETRANSMIT_INTERVAL,
 };
 
 /// Outlasts the next check of a dropped request, which shows whether it was dropped again.
@@ -183,19 +183,34 @@ impl RequestQueue {
             }
             IoRequest::Extents { .. } => queue_read(ReadKind::Extents, bytes),
             IoRequest::Changes { base, .. } => queue_read(ReadKind::Changes { base }, bytes),
-            IoRequest::Write { .. } | IoRequest::Zero { .. } => {
-                let data = if let IoRequest::Write { data, .. } = io { Some(data) } else { None };
-                let has_data = data.is_some();
-                let mut writes = split_write(bytes, data).peekable();
-                while let Some(write) = writes.next() {
-                    request.unanswered_count += 1;
-                    let data_bytes = if has_data { write.get_payload_bytes() as u64 } else { 0 };
-                    let share = PieceShare::new(writes.peek().is_none(), data_bytes, context.now);
-                    self.queue_write(id, connection, write, share);
-                }
+            IoRequest::Write { data, .. } => {
+                self.queue_writes(id, &mut request, split_write(bytes, Some(data)), true)
+            }
+            IoRequest::WriteBlocks { first_block, data } => {
+                let write = Write::Blocks(Operation::Write { first_block, data });
+                self.queue_writes(id, &mut request, [write].into_iter(), true)
+            }
+            IoRequest::Zero { .. } => {
+                self.queue_writes(id, &mut request, split_write(bytes, None), false)
             }
         }
         self.requests.insert(id, request);
+    }
+
+    fn queue_writes(
+        &mut self,
+        id: u64,
+        request: &mut Request,
+        writes: impl Iterator<Item = Write>,
+        has_data: bool,
+    ) {
+        let mut writes = writes.peekable();
+        while let Some(write) = writes.next() {
+            request.unanswered_count += 1;
+            let data_bytes = if has_data { write.get_payload_bytes() as u64 } else { 0 };
+            let share = PieceShare::new(writes.peek().is_none(), data_bytes, request.submitted_at);
+            self.queue_write(id, request.connection, write, share);
+        }
     }
 
     /// A write merges with a queued one to the same blocks, which is then answered with it and counts

@@ -15,8 +15,8 @@ use super::{
     session::Session,
 };
 use crate::{
-    Access, ConnectionId, Departure, Epoch, Incarnation, MachineId, NodeId, NumberedConnection,
-    SessionId, SnapshotId, VolumeConfig, context::Context,
+    Access, ConnectionId, ConnectionNumber, Departure, Epoch, Incarnation, MachineId, NodeId,
+    NumberedConnection, SessionId, SnapshotId, VolumeConfig, context::Context,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +54,8 @@ pub(super) struct SavedConnection {
     is_draining: bool,
     #[serde(default)]
     snapshot: Option<SnapshotId>,
+    #[serde(default)]
+    disconnected_sibling: Option<ConnectionNumber>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +76,7 @@ impl SavedConnection {
             has_sent_write,
             has_held_role,
             is_draining,
+            disconnected_sibling,
             export: _,
         } = connection.clone();
         (!matches!(phase, Phase::Opening { .. } | Phase::Closing)).then_some(Self {
@@ -85,6 +88,7 @@ impl SavedConnection {
             has_held_role,
             is_draining,
             snapshot: connection.get_snapshot(),
+            disconnected_sibling,
         })
     }
 
@@ -101,6 +105,7 @@ impl SavedConnection {
             has_sent_write,
             has_held_role,
             is_draining,
+            disconnected_sibling: self.disconnected_sibling,
         };
         (ConnectionId(self.id), connection)
     }

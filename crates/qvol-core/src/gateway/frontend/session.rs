@@ -334,7 +334,7 @@ impl Session {
     /// A standalone frontend that needs a relay wants the controller there.
     fn choose_controller(&self, context: &Context, preferred: Option<NodeId>) -> Option<NodeId> {
         let node = if preferred == Some(context.id) { preferred } else { self.relay.or(preferred) };
-        node.filter(|node| !context.is_impaired(*node))
+        node.filter(|node| !context.is_impaired(*node) && context.now >= context.resuming_until)
     }
 
     /// The controller of `epoch` has no route to a quorum.
@@ -418,9 +418,9 @@ impl Session {
             let needs_relay =
                 self.epoch.is_some_and(|it| it.node.is_frontend() && it.node != context.id);
             self.relay = route.relay.filter(|relay| needs_relay && *relay != context.id);
-            // An earlier process of this frontend ran that controller, so its lease need not run out.
+            // An earlier process of this gateway ran that controller, so its lease need not run out,
+            // and no disk here has to open first.
             if preferred == Some(context.id)
-                && context.id.is_frontend()
                 && let Some(config) = route.config.clone()
                 && config.version.epoch.node == context.id
                 && config.version.epoch.incarnation != context.incarnation

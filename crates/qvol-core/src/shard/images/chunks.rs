@@ -30,6 +30,10 @@ pub(super) fn build_run(blocks: Range<u64>, content: BlockContent) -> BlockRun {
     BlockRun { first_block: blocks.start, block_count, version: IMAGE_VERSION, content }
 }
 
+pub(super) fn count_payload_bytes(runs: &[BlockRun]) -> u64 {
+    runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64
+}
+
 /// Returns the blocks of a snapshot's read from `first_block` on that are not zero.
 pub(super) fn convert_segments(first_block: u64, segments: Vec<Segment>) -> Vec<BlockRun> {
     let (mut runs, mut block) = (Vec::new(), first_block);

@@ -1,10 +1,12 @@
-//! Fetches what one image lacks, a chunk at a time: its next blocks, or its corrupt ones.
+//! Fetches what one image lacks, in chunks: its next blocks, or its corrupt ones.
 
-use std::{ops::Range, time::Duration};
+use std::{mem::discriminant, ops::Range, time::Duration};
 
 use super::{
     Stage, StoredImage,
-    chunks::{are_valid_runs, build_run, convert_segments, fill_gaps},
+    chunks::{are_valid_runs, build_run, convert_segments, count_payload_bytes, fill_gaps},
+    data_map::DataMap,
+    window::{ChunkRequest, RequestState, Window},
 };
 use crate::shard::{
     context::Context,
@@ -32,21 +34,6 @@ const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 /// As a learner does, a clone's disk waits this long for an intact block, and then copies it as corrupt.
 const REPAIR_WAIT: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Debug)]
-struct ChunkRequest {
-    token: u64,
-    tree: crate::ReplicaId,
-    /// At the time of the request.
-    stage: Stage,
-    is_repair: bool,
-    accepts_corrupt_block: bool,
-    blocks: Range<u64>,
-    reserved_bytes: u32,
-    sent_at: Duration,
-    /// Its chunk waits in the write queue.
-    is_answered: bool,
-}
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct Fetch {
     /// In order of preference: a publication's, or else the members of the clones here.
@@ -61,11 +48,17 @@ pub(super) struct Fetch {
     failed_at: Duration,
     ready_at: Duration,
     pub ordered_at: Option<Duration>,
-    request: Option<ChunkRequest>,
+    window: Window,
+    /// The last request succeeded. Otherwise only one is in flight, so that a refusal is about the next block.
+    pub is_pipelined: bool,
+    /// Since when the requests in flight have had no answer.
+    waiting_since: Duration,
     /// Repairs go on from here, so that a block which no holder has does not hold up the others.
     repair_cursor: u64,
-    /// The snapshot's last chunk was zero, so its extents are read next.
+    /// Another disk's last chunk was mostly zero. The next request has no end, so that it skips any hole.
     is_in_hole: bool,
+    /// From the last read of the snapshot's extents.
+    data_map: DataMap,
     search_token: u64,
     search_count: usize,
     next_search_at: Duration,
@@ -74,20 +67,23 @@ pub(super) struct Fetch {
 }
 
 impl StoredImage {
-    /// Returns the blocks to fetch next, and whether they are corrupt ones.
-    fn find_missing_blocks(&self, repair_cursor: u64) -> Option<(Range<u64>, bool)> {
-        if let Stage::Copying { next_block, .. } | Stage::Recopying { next_block } =
-            self.record.stage
-        {
-            return Some((next_block..self.get_block_count(), false));
+    /// Returns the blocks to fetch next.
+    fn find_missing_blocks(&self, repair_cursor: u64) -> Option<Range<u64>> {
+        if let Some(cursor) = self.record.stage.get_cursor() {
+            return Some(cursor..self.get_block_count());
         }
         let later = self.corrupt_blocks.iter().find(|blocks| blocks.end > repair_cursor);
         let later = later.map(|blocks| blocks.start.max(repair_cursor)..blocks.end);
-        later.or_else(|| self.corrupt_blocks.first().cloned()).map(|blocks| (blocks, true))
+        later.or_else(|| self.corrupt_blocks.first().cloned())
     }
 
     pub(super) fn needs_blocks(&self) -> bool {
         self.find_missing_blocks(0).is_some()
+    }
+
+    /// A partial copy that no replica names waits for its publication to resume.
+    pub(super) fn fetches_without_order(&self) -> bool {
+        self.needs_blocks() && (self.replica_count > 0 || !self.is_partial())
     }
 
     /// Has the local gateway call the snapshot's controller, which answers with a [`Message::CallReply`].
@@ -132,20 +128,18 @@ impl Fetch {
         sources
     }
 
-    pub fn has_request(&self) -> bool {
-        self.request.is_some()
+    pub fn count_sent_requests(&self) -> usize {
+        self.window.count_sent_requests()
     }
 
     pub fn is_waiting_for(&self, token: u64) -> bool {
-        self.request.as_ref().is_some_and(|request| request.token == token)
-            || self.search_token == token
+        self.window.contains_token(token) || self.search_token == token
     }
 
     pub fn tick(&mut self, context: &mut Context, id: ImageId) {
-        if self.request.as_ref().is_some_and(|request| {
-            !request.is_answered && context.get_elapsed(request.sent_at) > CHUNK_TIMEOUT
-        }) {
-            self.fail_request(context);
+        if self.count_sent_requests() > 0 && context.get_elapsed(self.waiting_since) > CHUNK_TIMEOUT
+        {
+            self.fail_requests(context);
         }
         let is_stuck = self.failure_count >= self.list_sources(context).len();
         if is_stuck && !self.is_ordered(context) && context.now >= self.next_search_at {
@@ -172,16 +166,32 @@ impl Fetch {
             context.now + MAX_SEARCH_INTERVAL.min(SEARCH_INTERVAL * (1 << pass_count.min(8)));
     }
 
-    /// Returns the time for which it waits, if only a delay or the throttle holds it back.
+    /// Sends at most one request. Returns when to call it again, unless an answer must come first.
     pub fn request_chunk(
         &mut self,
         context: &mut Context,
         stored: &StoredImage,
         throttle: &mut Throttle,
+        max_sent_count: usize,
     ) -> Option<Duration> {
-        let (mut blocks, is_repair) = stored.find_missing_blocks(self.repair_cursor)?;
+        let is_pipelined = self.is_pipelined && stored.record.stage.get_cursor().is_some();
+        if !is_pipelined && !self.window.is_empty() {
+            return None;
+        }
+        let missing = stored.find_missing_blocks(self.repair_cursor)?;
+        let mut blocks = self.window.find_gap(missing.clone(), max_sent_count)?;
         let sources = self.list_sources(context);
         let source = *sources.get(self.source_index.checked_rem(sources.len())?)?;
+        let (read_blocks, skips_hole) = match (source, self.data_map.find_data(&blocks)) {
+            (ImageSource::Shard(_), _) => {
+                (blocks.clone(), self.is_in_hole && blocks.end == missing.end)
+            }
+            (ImageSource::Snapshot, Some(data)) => (data, false),
+            (ImageSource::Snapshot, None) => (blocks.clone(), true),
+        };
+        if skips_hole && self.count_sent_requests() > 0 {
+            return None;
+        }
         let ready_at = self.ready_at.max(throttle.get_available_time(Direction::Inbound));
         if ready_at > context.now {
             return Some(ready_at);
@@ -199,6 +209,11 @@ impl Fetch {
         };
         let accepts_corrupt_block =
             has_waited && stored.replica_count > 0 && self.failure_count >= sources.len();
+        if !skips_hole && (is_pipelined || source == ImageSource::Snapshot) {
+            // A block that no replica has intact fails a whole read of the snapshot.
+            let block_count = (u64::from(max_bytes) / BLOCK_BYTES) >> self.failure_count.min(8);
+            blocks.end = read_blocks.end.min(read_blocks.start + block_count.max(1));
+        }
         match source {
             ImageSource::Shard(holder) => {
                 let (image, content) = (record.origin.get_id(), record.content);
@@ -212,32 +227,34 @@ impl Fetch {
                 context.send(holder, Message::Image(ImageMessage::Read { token, read }));
             }
             ImageSource::Snapshot => {
-                if !self.is_in_hole {
-                    // A block that no replica has intact fails a whole read.
-                    let block_count =
-                        (u64::from(max_bytes) / BLOCK_BYTES) >> self.failure_count.min(8);
-                    blocks.end = blocks.end.min(blocks.start + block_count.max(1));
-                }
-                stored.read_snapshot(context, token, &blocks, self.is_in_hole);
+                stored.read_snapshot(context, token, &(read_blocks.start..blocks.end), skips_hole)
             }
         }
-        self.request = Some(ChunkRequest {
+        if self.count_sent_requests() == 0 {
+            self.waiting_since = context.now;
+        }
+        self.window.insert_request(ChunkRequest {
             token,
             tree: stored.tree,
             stage: record.stage,
-            is_repair,
             accepts_corrupt_block,
             blocks,
+            first_read_block: read_blocks.start,
             reserved_bytes: max_bytes,
-            sent_at: context.now,
-            is_answered: false,
+            state: RequestState::Sent,
         });
-        None
+        Some(context.now)
+    }
+
+    /// Returns the first block that is to be requested again.
+    fn end_pipeline(&mut self) -> u64 {
+        self.is_pipelined = false;
+        self.window.drop_unqueued_requests()
     }
 
     /// Turns to the next source, after a delay that grows while all fail.
-    fn fail_request(&mut self, context: &mut Context) {
-        let Some(request) = self.request.take() else { return };
+    fn fail_requests(&mut self, context: &mut Context) {
+        let first_block = self.end_pipeline();
         let source_count = self.list_sources(context).len().max(1);
         if self.failure_count == 0 {
             self.first_failed_at = context.now;
@@ -246,7 +263,7 @@ impl Fetch {
         self.failure_count += 1;
         self.failed_at = context.now;
         if self.failure_count.is_multiple_of(source_count) {
-            self.repair_cursor = request.blocks.start + 1;
+            self.repair_cursor = first_block + 1;
             let delay = RETRY_DELAY * (self.failure_count / source_count).min(10) as u32;
             self.ready_at = context.now + delay + context.draw_jitter(delay);
         }
@@ -278,22 +295,16 @@ impl Fetch {
             }
             return;
         }
-        let Some(request) = self.request.as_ref().filter(|it| it.token == token && !it.is_answered)
-        else {
-            return;
-        };
-        let blocks = request.blocks.clone();
+        let Some(request) = self.window.find_sent_request(token) else { return };
+        let (blocks, first_read_block) = (request.blocks.clone(), request.first_read_block);
         let chunk = match result {
             Ok(Reply::Read(IoReply::Data(segments))) => {
-                let runs = convert_segments(blocks.start, segments);
-                self.is_in_hole = runs.is_empty();
+                let runs = convert_segments(first_read_block, segments);
                 Some(ImageChunk { runs, next_block: blocks.end, content: None })
             }
             Ok(Reply::Read(IoReply::Extents(extents))) => {
-                let holes = extents.iter().take_while(|extent| extent.is_zero);
-                let length = holes.fold(0, |sum, hole| hole.length.saturating_add(sum));
-                let next_block = blocks.end.min(blocks.start + length / BLOCK_BYTES);
-                self.is_in_hole = next_block > blocks.start && extents.iter().all(|it| it.is_zero);
+                self.data_map = DataMap::new(blocks.start, &extents);
+                let next_block = self.data_map.get_first_hole_end().min(blocks.end);
                 Some(ImageChunk { runs: Vec::new(), next_block, content: None })
             }
             Err(error @ (CallError::NotFound | CallError::Deleted | CallError::Refused(_)))
@@ -310,7 +321,7 @@ impl Fetch {
         self.handle_chunk(context, disk, throttle, token, chunk);
     }
 
-    /// Checks a source's answer, and queues it for the disk.
+    /// Checks a source's answer, and queues for the disk what is then in order.
     pub fn handle_chunk(
         &mut self,
         context: &mut Context,
@@ -319,10 +330,7 @@ impl Fetch {
         token: u64,
         chunk: Option<ImageChunk>,
     ) {
-        let Some(request) = self.request.as_mut().filter(|it| it.token == token && !it.is_answered)
-        else {
-            return;
-        };
+        let Some(request) = self.window.find_sent_request(token) else { return };
         let Range { start, end } = request.blocks;
         let chunk = chunk.filter(|ImageChunk { runs, next_block, .. }| {
             let is_corrupt_chunk = request.accepts_corrupt_block
@@ -330,33 +338,53 @@ impl Fetch {
                 && *runs == [build_run(start..*next_block, BlockContent::Corrupt)];
             *next_block <= end && (is_corrupt_chunk || are_valid_runs(runs, &(start..*next_block)))
         });
-        let runs = chunk.iter().flat_map(|chunk| &chunk.runs);
-        let bytes = runs.map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
+        let bytes = chunk.as_ref().map_or(0, |chunk| count_payload_bytes(&chunk.runs));
         throttle.settle_chunk(Direction::Inbound, context.now, request.reserved_bytes, bytes);
         context.counters.resync_bytes_received += bytes;
-        let Some(mut chunk) = chunk else { return self.fail_request(context) };
+        let Some(mut chunk) = chunk else {
+            return if self.is_pipelined {
+                _ = self.end_pipeline()
+            } else {
+                self.fail_requests(context)
+            };
+        };
+        request.blocks.end = chunk.next_block;
         if !matches!(request.stage, Stage::Copying { .. }) {
-            chunk.runs = fill_gaps(chunk.runs, start..chunk.next_block);
+            chunk.runs = fill_gaps(chunk.runs, request.blocks.clone());
         }
-        request.is_answered = true;
-        disk.writes.push_image_chunk(token, request.tree, chunk, context.now);
+        request.state = RequestState::Answered(chunk);
+        // Only a stored chunk ends the failures, and a repair is never pipelined.
+        self.is_pipelined = request.stage.get_cursor().is_some() && self.failure_count == 0;
+        self.waiting_since = context.now;
+        while let Some((request, chunk)) = self.window.queue_chunk() {
+            let length = (request.blocks.end - request.blocks.start) * BLOCK_BYTES;
+            self.is_in_hole = 2 * count_payload_bytes(&chunk.runs) < length;
+            disk.writes.push_image_chunk(request.token, request.tree, chunk, context.now);
+        }
     }
 
-    /// Stores the chunk of the current request, whose turn at the disk has come.
+    /// Stores a chunk whose turn at the disk has come.
     pub fn store_chunk(
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        id: ImageId,
+        (id, token): (ImageId, u64),
         ImageChunk { runs, next_block, content: source_content }: ImageChunk,
     ) {
-        let Some(request) = self.request.take() else { return };
         let Disk { images, storage, .. } = disk;
-        let is_unchanged =
-            |it: &&mut StoredImage| it.tree == request.tree && it.record.stage == request.stage;
-        let Some(stored) = images.by_id.get_mut(&id).filter(is_unchanged) else { return };
+        let request = self.window.pop_request(token);
+        let current = request.zip(images.by_id.get_mut(&id)).filter(|(request, stored)| {
+            let stage = stored.record.stage;
+            stored.tree == request.tree
+                && discriminant(&stage) == discriminant(&request.stage)
+                && stage.get_cursor().is_none_or(|cursor| cursor == request.blocks.start)
+        });
+        let Some((request, stored)) = current else {
+            self.window = Window::default();
+            return;
+        };
         let is_last = next_block == stored.get_block_count();
-        let (mut stage, is_corrupt) = (request.stage, runs.iter().any(BlockRun::is_corrupt));
+        let (mut stage, is_corrupt) = (stored.record.stage, runs.iter().any(BlockRun::is_corrupt));
         match &mut stage {
             Stage::Copying { next_block: cursor, content } => {
                 content.take_if(|_| is_corrupt);
@@ -377,7 +405,7 @@ impl Fetch {
             false => storage.repair_blocks(stored.tree, runs),
         };
         if let Err(error) = result {
-            self.ready_at = context.now + RETRY_DELAY;
+            (self.window, self.ready_at) = (Window::default(), context.now + RETRY_DELAY);
             if error == StorageError::NoSpace {
                 let host = context.get_host_name(context.id);
                 let reason = format!("host {host} has too little disk space for the image");
@@ -391,7 +419,7 @@ impl Fetch {
             tracing::error!(image = %id, block = request.blocks.start, "no holder has a block of an image intact");
             stored.add_corrupt_blocks(request.blocks.start..next_block);
         }
-        if request.is_repair {
+        if request.stage.get_cursor().is_none() {
             context.counters.blocks_repaired += next_block - request.blocks.start;
             if next_block > request.blocks.start {
                 stored.corrupt_blocks.remove(request.blocks.start..next_block);

@@ -2,10 +2,12 @@
 //! `docs/protocol.md` states the rules, and `journal/images.md` the reasons.
 
 mod chunks;
+mod data_map;
 mod fetch;
 mod retention;
 mod scrub;
 mod source;
+mod window;
 mod worker;
 
 use std::{
@@ -48,6 +50,14 @@ enum Stage {
 impl Stage {
     const EMPTY: Self =
         Self::Copying { next_block: 0, content: Some(ImageContent { hash: 0, data_bytes: 0 }) };
+
+    /// Returns the next block to copy, or `None` if only corrupt blocks are fetched.
+    fn get_cursor(self) -> Option<u64> {
+        match self {
+            Self::Copying { next_block, .. } | Self::Recopying { next_block } => Some(next_block),
+            Self::Whole | Self::Suspect => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,6 +117,11 @@ impl StoredImage {
         matches!(self.record.stage, Stage::Copying { .. })
     }
 
+    /// Whether this copy can have `content`. Either may not be known yet.
+    fn matches_content(&self, content: Option<ImageContent>) -> bool {
+        content.zip(self.record.content).is_none_or(|(other, own)| other == own)
+    }
+
     fn get_block_count(&self) -> u64 {
         self.record.origin.size_bytes.div_ceil(BLOCK_BYTES)
     }
@@ -135,10 +150,7 @@ impl StoredImage {
 
     fn build_status(&self, storage: &impl Storage) -> ImageStatus {
         let ImageRecord { origin, content, stage, .. } = &self.record;
-        let block_count = match stage {
-            Stage::Recopying { next_block } => *next_block,
-            _ => self.count_trusted_blocks(),
-        };
+        let block_count = stage.get_cursor().unwrap_or_else(|| self.count_trusted_blocks());
         ImageStatus {
             origin: origin.clone(),
             content: content.filter(|_| self.is_usable()),

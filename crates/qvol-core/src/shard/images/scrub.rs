@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use super::Stage;
+use super::{Stage, chunks::count_payload_bytes};
 use crate::shard::{
     context::Context,
     disk::{Disk, QueryOwner},
@@ -15,8 +15,8 @@ use crate::shard::{
     },
 };
 use crate::{
-    BLOCK_BYTES, BlockRun, ImageContent, ImageId, QueryResult, ReplicaId, Storage, StorageError,
-    Weight, timing::HOUSEKEEPING_INTERVAL,
+    BLOCK_BYTES, ImageContent, ImageId, QueryResult, ReplicaId, Storage, StorageError, Weight,
+    timing::HOUSEKEEPING_INTERVAL,
 };
 
 #[derive(Clone, Debug)]
@@ -136,7 +136,7 @@ impl ImageScrubber {
             self.budget.postpone(context.now + HOUSEKEEPING_INTERVAL);
             return self.jobs.push_back(job);
         };
-        let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
+        let bytes = count_payload_bytes(&runs);
         context.counters.scrubbed_bytes += bytes;
         let rate = if job.is_urgent { max_rate } else { context.settings.scrub_rate };
         self.budget.charge(bytes.max(BLOCK_BYTES), rate.as_u64());

@@ -1,8 +1,11 @@
 //! Answers other disks' requests for the blocks of an image, as far as this disk has them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use super::chunks::build_run;
+use super::chunks::{build_run, count_payload_bytes};
 use crate::shard::{
     context::Context,
     disk::{Disk, QueryOwner},
@@ -12,12 +15,13 @@ use crate::shard::{
     },
 };
 use crate::{
-    BlockContent, BlockRun, Endpoint, ImageChunk, ImageMessage, ImageRead, Message, QueryResult,
-    ReplicaId, Storage, StorageError, Weight, is_valid_range,
+    BlockContent, Endpoint, ImageChunk, ImageMessage, ImageRead, Message, QueryResult, ReplicaId,
+    Storage, StorageError, Weight, is_valid_range,
 };
 
 /// Bounds a disk's fan-out. A refused disk asks another holder.
-const MAX_REQUEST_COUNT: usize = 16;
+const MAX_PEER_COUNT: usize = 16;
+const MAX_REQUEST_COUNT: usize = 256;
 /// How long a request waits for blocks that this disk is fetching itself.
 const MAX_WAIT_TIME: Duration = Duration::from_secs(2);
 
@@ -51,7 +55,10 @@ impl Source {
         read: ImageRead,
     ) {
         let request = Request { from, token, read, received_at: context.now };
-        if self.waiting.len() + self.running.len() < MAX_REQUEST_COUNT
+        let requests = self.waiting.iter().chain(self.running.values().map(|(it, _)| it));
+        let peers = BTreeSet::from_iter(requests.map(|it| it.from).chain([from]));
+        if peers.len() <= MAX_PEER_COUNT
+            && self.waiting.len() + self.running.len() < MAX_REQUEST_COUNT
             && is_valid_range(&request.read.blocks)
         {
             self.waiting.push(request);
@@ -71,7 +78,7 @@ impl Source {
         for mut request in std::mem::take(&mut self.waiting) {
             let ImageRead { image, content, blocks, max_bytes, .. } = &mut request.read;
             let stored = disk.images.by_id.get(image).filter(|stored| {
-                content.zip(stored.record.content).is_none_or(|(asked, own)| asked == own)
+                stored.matches_content(*content)
                     && (stored.is_partial() || blocks.start < stored.count_trusted_blocks())
                     && context.get_elapsed(request.received_at) < MAX_WAIT_TIME
             });
@@ -125,7 +132,7 @@ impl Source {
         } else {
             runs.retain(|run| run.first_block < next_block && run.get_data().is_some());
         }
-        let bytes = runs.iter().map(BlockRun::get_payload_bytes).sum::<usize>() as u64;
+        let bytes = count_payload_bytes(&runs);
         throttle.settle_chunk(Direction::Outbound, context.now, *max_bytes, bytes);
         context.counters.resync_bytes_sent += bytes;
         let chunk = ImageChunk { runs, next_block, content: stored.record.content };

@@ -16,6 +16,9 @@ use crate::{
     Storage, StorageError,
 };
 
+/// Of one fetch. The fetches share twice the resyncs' concurrency, since their chunks are smaller.
+const MAX_SENT_COUNT: usize = 16;
+
 #[derive(Clone, Debug, Default)]
 pub(in crate::shard) struct ImageWorker {
     fetches: BTreeMap<ImageId, Fetch>,
@@ -56,8 +59,7 @@ impl ImageWorker {
         disk.images.save_corrupt_blocks(&mut disk.storage);
         let images = &disk.images.by_id;
         for (id, stored) in images {
-            // A partial copy that nobody needs waits for its publication to resume.
-            if stored.needs_blocks() && (stored.replica_count > 0 || !stored.is_partial()) {
+            if stored.fetches_without_order() {
                 let fetch = self.fetches.entry(*id).or_default();
                 if !fetch.is_ordered(context) {
                     (fetch.ordered_at, fetch.failure) = (None, None);
@@ -67,7 +69,7 @@ impl ImageWorker {
         }
         self.fetches.retain(|id, fetch| match images.get(id) {
             Some(stored) if !stored.needs_blocks() => false,
-            Some(stored) if stored.replica_count > 0 || !stored.is_partial() => true,
+            Some(stored) if stored.fetches_without_order() => true,
             _ => fetch.is_ordered(context),
         });
         self.fetches.iter_mut().for_each(|(id, fetch)| fetch.tick(context, *id));
@@ -110,16 +112,18 @@ impl ImageWorker {
         if disk.is_stalled(context) || disk.writes.count_chunks() >= 2 * concurrency {
             return None;
         }
+        let pipeline_count = self.fetches.values().filter(|fetch| fetch.is_pipelined).count();
+        let max_sent_count = (2 * concurrency / pipeline_count.max(1)).clamp(1, MAX_SENT_COUNT);
         let mut deadlines = Vec::new();
         let (later, earlier): (Vec<_>, Vec<_>) =
             self.fetches.iter_mut().partition(|(id, _)| **id > self.last_fetched);
         for (id, fetch) in later.into_iter().chain(earlier) {
             if let Some(stored) = disk.images.by_id.get(id)
-                && !fetch.has_request()
                 && fetch.failure.is_none()
             {
-                deadlines.extend(fetch.request_chunk(context, stored, throttle));
-                if fetch.has_request() {
+                let sent_count = fetch.count_sent_requests();
+                deadlines.extend(fetch.request_chunk(context, stored, throttle, max_sent_count));
+                if fetch.count_sent_requests() > sent_count {
                     self.last_fetched = *id;
                 }
             }
@@ -183,7 +187,7 @@ impl ImageWorker {
             disk.images.by_id.get(&id).is_some_and(|it| !it.corrupt_blocks.is_empty())
         };
         let had_corrupt_blocks = has_corrupt_blocks(disk);
-        fetch.store_chunk(context, disk, id, chunk);
+        fetch.store_chunk(context, disk, (id, token), chunk);
         if had_corrupt_blocks && !has_corrupt_blocks(disk) {
             self.scrubber.record_repair(context, disk, id);
         }
@@ -287,7 +291,7 @@ impl ImageWorker {
             images.create_image(context, storage, origin, content)?;
         }
         let stored = images.by_id.get_mut(&id).ok_or(CallError::NotFound)?;
-        if content.zip(stored.record.content).is_some_and(|(ordered, own)| ordered != own) {
+        if !stored.matches_content(content) {
             return Err(CallError::Refused(format!(
                 "host {host} has another content for the image"
             )));

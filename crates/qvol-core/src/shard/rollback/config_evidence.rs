@@ -11,7 +11,7 @@ use crate::{CohortHistory, Endpoint, LogIndex, NodeId, Progress, Promise, Replic
 /// These keep a config small.
 const MAX_DISK_COUNT: usize = 4;
 const MAX_BOOT_COUNT: usize = 4;
-const MAX_REMOVED_VOTER_COUNT: usize = 2;
+const MAX_REMOVED_VOTER_COUNT: usize = 8;
 const MAX_UNARCHIVED_VOTER_COUNT: usize = 128;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -134,7 +134,9 @@ pub(crate) fn record_start(
         }
     }
     disqualify_lost_cohorts(context, disk, replicas, &evidence.stamps, "its marker");
-    match disk.record.wal_identity {
+    // Version 0.2.0 may have kept only an alias's marker, which the next start ignores.
+    let has_only_alias_marker = evidence.header.is_some() && evidence.min_boot_number.is_none();
+    match disk.record.wal_identity.take().filter(|_| !has_only_alias_marker) {
         Some(_) => disk.record.wal_identity = evidence.wal_identity,
         None => disk.first_wal_identity = evidence.wal_identity,
     }

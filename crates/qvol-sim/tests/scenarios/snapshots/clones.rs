@@ -309,6 +309,24 @@ fn a_learner_has_the_image_before_it_gets_a_vote() {
 }
 
 #[test]
+fn a_replacement_goes_to_a_host_that_has_the_image() {
+    let settings = Settings { replace_delay: from_millis(2000), ..Settings::default() };
+    let options = WorldOptions { settings, host_count: 24, ..build_options() };
+    let cluster = &mut Cluster::new(options, 16 * 4096);
+    let writer = cluster.attach_writer(A);
+    cluster.write(writer, X);
+    let image = publish_volume(cluster, VOLUME);
+    spread_image(cluster, &image, D);
+    for hosts in [[A, B, C], [A, B, D]] {
+        cluster.create_clone(&image, 16 * 4096, &hosts);
+    }
+    cluster.wait_until_healthy(CLONE);
+    cluster.crash(C);
+    cluster.run_until(TIMEOUT * 3, |world| !list_clone_voters(world).contains(&C));
+    assert_eq!(list_clone_voters(cluster), [A, B, D]);
+}
+
+#[test]
 fn a_clone_outlives_every_disk_that_its_parent_and_its_first_copies_were_on() {
     run_clone_scenario(|cluster, Fixture { values, writer, .. }| {
         cluster.check_success(writer, Access::Zero, get_sectors(Y));

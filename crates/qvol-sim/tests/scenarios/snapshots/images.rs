@@ -6,7 +6,7 @@ use qvol_core::{
     BlockContent, Call, CallError, HostCall, ImageCall, ImageMessage, ImageStatus, LIVE_CUT,
     PublishRequest, ResyncLimits, Settings, Snapshot,
 };
-use qvol_sim::{Damage, RuleId};
+use qvol_sim::{Damage, DiskConditions, RuleId};
 
 use super::*;
 use crate::rebuilds::fill_volume;
@@ -151,6 +151,36 @@ fn an_image_reaches_128_hosts_in_twice_the_time_of_one_copy() {
         assert!(sent_bytes <= 2 * DATA_BYTES + (256 << 10), "n{node} sent {sent_bytes} bytes");
     }
     assert_eq!(fixture.check_holders().len(), 128);
+}
+
+/// With one chunk in flight, a round trip bounds the rate.
+#[test]
+fn an_image_spreads_at_the_resync_rate_over_round_trips_of_3_ms() {
+    const DATA_BYTES: u64 = 64 << 20;
+    let mut resync = ResyncLimits::default();
+    (resync.min_rate.0, resync.max_rate.0) = (128 << 20, 128 << 20);
+    let settings = Settings { resync, ..Settings::default() };
+    let options = WorldOptions { host_count: 16, settings, ..build_options() };
+    let mut cluster = Cluster::new(options, 2 * DATA_BYTES);
+    let client = cluster.attach_writer(A);
+    fill_volume(&mut cluster, client, DATA_BYTES);
+    let snapshot = create_snapshot(&mut cluster, "base");
+    detach_client(&mut cluster, client);
+    cluster.link_conditions.latency = [Duration::from_micros(1500); 3];
+    for node in cluster.list_hosts() {
+        let conditions = DiskConditions { latency: from_millis(2), ..Default::default() };
+        cluster.set_disk_conditions(node, conditions);
+    }
+    cluster.run_for(2 * SECOND);
+    // One copy takes 0.5 s, and in the tree two disks share a source's rate.
+    for (host_count, max_time) in [(3, from_millis(800)), (16, from_millis(1500))] {
+        let request = cluster.build_publish_request(VOLUME, &snapshot, host_count);
+        let start_time = cluster.get_time();
+        assert_eq!(cluster.publish_image(D, &request).unwrap().content.data_bytes, DATA_BYTES);
+        let time = cluster.get_time() - start_time;
+        println!("{host_count} hosts took {time:?}");
+        assert!(time < max_time, "{host_count} hosts took {time:?}");
+    }
 }
 
 #[test]

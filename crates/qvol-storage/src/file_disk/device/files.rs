@@ -1,31 +1,29 @@
-//! Blocking execution of requests on the fixed ranges of a device.
+//! The files of a device, each in a fixed range.
 
 use std::{
     collections::BTreeMap,
     fs::File,
     io,
     ops::Range,
-    os::fd::AsRawFd,
-    path::Path,
-    sync::{Arc, Mutex},
-    thread,
+    os::{fd::AsRawFd, unix::fs::MetadataExt},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, atomic::Ordering},
 };
 
-use bytes::Bytes;
 use rangemap::RangeSet;
 use rustix::io::Errno;
 
 use super::{
-    build_error, measure_device, open_exclusively,
-    probe::{check_no_signature, read_serial},
+    build_error, check_size, open_exclusively,
+    probe::{check_no_signature, measure_device, read_serial},
     record::DeviceRecord,
     superblock::{Geometry, Superblock},
 };
 use crate::{
     DiskError, DiskResult, FileId, OpenError, Request, Response,
     file_disk::{
-        convert_error, convert_sync_error,
-        files::{OpenFile, lock},
+        convert_error, convert_sync_error, directory::is_write_through_device, lock,
+        medium::Medium, open_file::OpenFile,
     },
 };
 
@@ -40,12 +38,13 @@ struct DeviceFile {
 /// Unlike a file's, the bytes that were never written or were punched have arbitrary content. The
 /// engine accepts only what the checkpoint's salt or checksums cover.
 pub struct DeviceFiles {
+    path: PathBuf,
     /// Opened with `O_EXCL`.
-    pub handle: File,
+    handle: File,
     pub geometry: Geometry,
     capacity_bytes: u64,
     files: BTreeMap<FileId, DeviceFile>,
-    /// Held while it is written.
+    /// Held while it is written, and while a length changes.
     superblock: Mutex<Superblock>,
     /// The device's bytes that the data files use. The start punches those that they do not.
     allocated_bytes: Mutex<RangeSet<u64>>,
@@ -58,17 +57,24 @@ impl DeviceFiles {
         check_no_signature(&handle, path)?;
         let superblock = Superblock::read(&handle, path)?;
         read_serial(&handle).map_err(|cause| build_error(path, "identifying it", cause))?;
-        let geometry = superblock.geometry;
-        let (device_bytes, required_bytes) = (measure_device(&handle, path)?, geometry.get_end());
-        if device_bytes < required_bytes {
-            return Err(OpenError::DeviceTooSmall {
-                path: path.into(),
-                device_bytes,
-                required_bytes,
-            });
+        check_size(&handle, path, superblock.geometry.get_end())?;
+        for record in DeviceRecord::ALL {
+            // One bad sector must not cost the disk.
+            if let Err(error) = record.repair(&handle) {
+                tracing::warn!(?record, %error, "cannot repair a record on the device");
+            }
         }
-        (DeviceRecord::ALL.into_iter().try_for_each(|record| record.repair(&handle)))
-            .map_err(|cause| build_error(path, "repairing its records", cause))?;
+        Self::new(path, handle, superblock, capacity_limit)
+            .map_err(|cause| build_error(path, "opening it", cause))
+    }
+
+    fn new(
+        path: &Path,
+        handle: File,
+        superblock: Superblock,
+        capacity_limit: Option<u64>,
+    ) -> io::Result<Self> {
+        let geometry = superblock.geometry;
         let (mut files, mut allocated_bytes) = (BTreeMap::new(), RangeSet::new());
         for (file, bytes) in geometry.list_ranges() {
             let max_length = bytes.end - bytes.start;
@@ -77,11 +83,11 @@ impl DeviceFiles {
             if matches!(file, FileId::Data(_)) && length > 0 {
                 allocated_bytes.insert(bytes.start..bytes.start + length);
             }
-            let handle = handle.try_clone().map_err(|it| build_error(path, "opening it", it))?;
-            let open_file = Arc::new(OpenFile::for_range(handle, bytes.start, length));
+            let open_file = Arc::new(OpenFile::new(handle.try_clone()?, bytes.start, length));
             files.insert(file, DeviceFile { open_file, max_length });
         }
         Ok(Self {
+            path: path.into(),
             handle,
             geometry,
             capacity_bytes: geometry.data_bytes.min(capacity_limit.unwrap_or(u64::MAX)),
@@ -91,124 +97,38 @@ impl DeviceFiles {
         })
     }
 
-    pub fn get_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
-        self.files.get(&file).map(|it| it.open_file.clone())
-    }
-
-    pub fn list_files(&self) -> Vec<(FileId, u64)> {
-        let lengths = self.files.iter().map(|(file, it)| (*file, it.open_file.get_length()));
-        lengths.filter(|(_, length)| *length > 0).collect()
-    }
-
-    pub fn get_format(&self) -> u32 {
-        lock(&self.superblock).format_version
-    }
-
-    pub fn record_format(&self, format_version: u32) -> io::Result<()> {
-        let mut superblock = lock(&self.superblock);
-        if superblock.format_version != format_version {
-            Superblock { format_version, ..superblock.clone() }.write(&self.handle)?;
-            superblock.format_version = format_version;
-        }
-        Ok(())
-    }
-
-    pub fn execute(&self, request: Request) -> DiskResult {
-        let (file, result) = match request {
-            Request::Read { file, offset, mut buffer } => {
-                let open_file = (self.get_open_file(file))
-                    .filter(|it| offset + buffer.len() as u64 <= it.get_length())
-                    .ok_or(DiskError::Missing(file))?;
-                open_file.read(offset, &mut buffer).map_err(|it| convert_error(file, it))?;
-                return Ok(Response::Data(buffer));
-            }
-            Request::Write { file, offset, buffers, is_durable } => {
-                (file, self.write(file, offset, &buffers, is_durable))
-            }
-            Request::Sync { file } => (file, self.sync()),
-            Request::Punch { file, ranges } => {
-                let ranges = self.release_ranges(file, &ranges);
-                let result = ranges.iter().try_for_each(|bytes| self.discard(bytes));
-                (file, result.and_then(|()| self.sync()))
-            }
-            Request::Preallocate { file, bytes, keeps_length } => {
-                (file, self.preallocate(file, bytes, keeps_length))
-            }
-            Request::Truncate { file, length } => (file, self.resize(file, |it| it.min(length))),
-            // Only the sparse layout has files to remove.
-            Request::Remove { .. } | Request::RemoveStep { .. } => return Ok(Response::Done),
-            // No range has holes.
-            Request::MeasureFile { file } => {
-                let length = self.get_open_file(file).map_or(0, |it| it.get_length());
-                return Ok(Response::Length(length));
-            }
-            Request::MeasureSpace => {
-                let ranges = lock(&self.allocated_bytes);
-                let used_bytes: u64 = ranges.iter().map(|bytes| bytes.end - bytes.start).sum();
-                let capacity_bytes = self.capacity_bytes;
-                let free_bytes = capacity_bytes.saturating_sub(used_bytes);
-                return Ok(Response::Space { capacity_bytes, free_bytes });
-            }
-            Request::Sleep { duration } => {
-                thread::sleep(duration);
-                return Ok(Response::Done);
-            }
-        };
-        result.map(|()| Response::Done).map_err(|error| convert_error(file, error))
-    }
-
-    /// Each start punches all unused ranges, whose discard could take minutes, and was done before.
-    pub fn execute_at_start(&self, request: Request) -> DiskResult {
-        let Request::Punch { file, ranges } = request else { return self.execute(request) };
-        self.release_ranges(file, &ranges);
-        Ok(Response::Done)
-    }
-
     /// Returns `file` if its range has `length` bytes.
-    fn find_file(&self, file: FileId, length: u64) -> io::Result<&OpenFile> {
+    fn find_file(&self, file: FileId, length: u64) -> io::Result<&Arc<OpenFile>> {
         let device_file = self.files.get(&file).filter(|it| length <= it.max_length);
         Ok(&device_file.ok_or(Errno::NOSPC)?.open_file)
     }
 
-    fn resize(&self, file: FileId, compute_length: impl FnOnce(u64) -> u64) -> io::Result<()> {
-        let mut superblock = lock(&self.superblock);
-        let old_length = self.find_file(file, 0)?.get_length();
-        let length = compute_length(old_length);
-        let open_file = self.find_file(file, length)?;
-        if length != old_length {
-            let mut new_superblock = superblock.clone();
-            new_superblock.file_lengths.insert(file.to_string(), length);
-            new_superblock.write(&self.handle).map_err(convert_sync_error)?;
-            *superblock = new_superblock;
+    /// Leaves the superblock to the next sync, as a file system does. Writing it flushes the device,
+    /// and the engine expects a failed flush only of a request that syncs.
+    fn resize(&self, open_file: &OpenFile, compute_length: impl FnOnce(u64) -> u64) {
+        let _superblock = lock(&self.superblock);
+        let length = compute_length(open_file.get_length());
+        if length != open_file.get_length() {
+            open_file.has_unsaved_length.store(true, Ordering::Release);
             open_file.record_length(length);
         }
+    }
+
+    fn save_lengths(&self) -> io::Result<()> {
+        let mut superblock = lock(&self.superblock);
+        let list_flags = || self.files.values().map(|it| &it.open_file.has_unsaved_length);
+        if list_flags().any(|flag| flag.load(Ordering::Acquire)) {
+            let lengths = self.list_lengths().map(|(file, length)| (file.to_string(), length));
+            superblock.file_lengths = lengths.collect();
+            superblock.write(&self.handle).map_err(convert_sync_error)?;
+            list_flags().for_each(|flag| flag.store(false, Ordering::Release));
+        }
         Ok(())
     }
 
-    fn write(
-        &self,
-        file: FileId,
-        offset: u64,
-        buffers: &[Bytes],
-        is_durable: bool,
-    ) -> io::Result<()> {
-        let end = offset + buffers.iter().map(|buffer| buffer.len() as u64).sum::<u64>();
-        let open_file = self.find_file(file, end)?;
-        if end > open_file.get_length() {
-            self.resize(file, |length| length.max(end))?;
-        }
-        open_file.write(offset, buffers, is_durable)
-    }
-
-    fn preallocate(&self, file: FileId, bytes: Range<u64>, keeps_length: bool) -> io::Result<()> {
-        let start = self.find_file(file, bytes.end)?.start_offset;
-        if !keeps_length {
-            self.resize(file, |length| length.max(bytes.end))?;
-        }
-        if matches!(file, FileId::Data(_)) && !bytes.is_empty() {
-            lock(&self.allocated_bytes).insert(start + bytes.start..start + bytes.end);
-        }
-        Ok(())
+    fn list_lengths(&self) -> impl Iterator<Item = (FileId, u64)> {
+        let lengths = self.files.iter().map(|(file, it)| (*file, it.open_file.get_length()));
+        lengths.filter(|(_, length)| *length > 0)
     }
 
     /// Counts `ranges` of `file` as free, and returns them as bytes of the device.
@@ -232,8 +152,145 @@ impl DeviceFiles {
         let error = io::Error::last_os_error();
         if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) { Ok(()) } else { Err(error) }
     }
+}
 
-    fn sync(&self) -> io::Result<()> {
+impl Medium for DeviceFiles {
+    fn get_lock_handle(&self) -> &File {
+        &self.handle
+    }
+
+    fn get_open_file(&self, file: FileId) -> Option<Arc<OpenFile>> {
+        self.files.get(&file).map(|it| it.open_file.clone())
+    }
+
+    fn build_error(&self, action: &'static str, cause: io::Error) -> OpenError {
+        build_error(&self.path, action, cause)
+    }
+
+    fn is_write_through(&self) -> io::Result<bool> {
+        is_write_through_device(self.handle.metadata()?.rdev())
+    }
+
+    fn is_pinned(&self) -> bool {
+        true
+    }
+
+    /// Returns a file whose range the device has lost. Linux gives an unplugged one a size of zero.
+    fn find_moved_file(&self) -> Option<FileId> {
+        let device_bytes = measure_device(&self.handle).ok()?;
+        let is_cut = |it: &DeviceFile| it.open_file.start_offset + it.max_length > device_bytes;
+        self.files.iter().find(|(_, it)| is_cut(it)).map(|(file, _)| *file)
+    }
+
+    fn read_format(&self) -> Option<u32> {
+        Some(lock(&self.superblock).format_version)
+    }
+
+    fn record_format(&self, format_version: u32) -> io::Result<()> {
+        let mut superblock = lock(&self.superblock);
+        if superblock.format_version != format_version {
+            Superblock { format_version, ..superblock.clone() }.write(&self.handle)?;
+            superblock.format_version = format_version;
+        }
+        Ok(())
+    }
+
+    fn list_files(&self) -> Result<Vec<(FileId, u64)>, DiskError> {
+        Ok(self.list_lengths().collect())
+    }
+
+    fn read(&self, file: FileId, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
+        let open_file = self.get_open_file(file).filter(|it| it.contains(offset, buffer.len()));
+        let result = open_file.ok_or(DiskError::Missing(file))?.read(offset, buffer);
+        result.map_err(|error| convert_error(file, error))
+    }
+
+    fn open_for_write(&self, file: FileId, end: u64) -> io::Result<Arc<OpenFile>> {
+        let open_file = self.find_file(file, end)?;
+        if end > open_file.get_length() {
+            self.resize(open_file, |length| length.max(end));
+        }
+        Ok(open_file.clone())
+    }
+
+    fn sync(&self, _file: FileId) -> io::Result<()> {
+        self.save_lengths()?;
         self.handle.sync_data().map_err(convert_sync_error)
+    }
+
+    fn punch(&self, file: FileId, ranges: &[Range<u64>]) -> io::Result<()> {
+        self.release_ranges(file, ranges).iter().try_for_each(|bytes| self.discard(bytes))?;
+        self.sync(file)
+    }
+
+    fn preallocate(&self, file: FileId, bytes: Range<u64>, keeps_length: bool) -> io::Result<()> {
+        let start = self.find_file(file, bytes.end)?.start_offset;
+        if !keeps_length {
+            self.open_for_write(file, bytes.end)?;
+            self.save_lengths()?;
+        }
+        if matches!(file, FileId::Data(_)) && !bytes.is_empty() {
+            lock(&self.allocated_bytes).insert(start + bytes.start..start + bytes.end);
+        }
+        Ok(())
+    }
+
+    fn truncate(&self, file: FileId, length: u64) -> io::Result<()> {
+        self.find_file(file, 0).map(|open_file| self.resize(open_file, |it| it.min(length)))
+    }
+
+    /// No range has holes.
+    fn measure_file(&self, file: FileId) -> io::Result<u64> {
+        Ok(self.get_open_file(file).map_or(0, |it| it.get_length()))
+    }
+
+    fn measure_space(&self) -> io::Result<Response> {
+        let ranges = lock(&self.allocated_bytes);
+        let used_bytes: u64 = ranges.iter().map(|bytes| bytes.end - bytes.start).sum();
+        let capacity_bytes = self.capacity_bytes;
+        Ok(Response::Space {
+            capacity_bytes,
+            free_bytes: capacity_bytes.saturating_sub(used_bytes),
+        })
+    }
+
+    /// Each start punches all unused ranges, whose discard could take minutes, and was done before.
+    fn execute_at_start(&self, request: Request) -> DiskResult {
+        let Request::Punch { file, ranges } = request else { return self.execute(request) };
+        self.release_ranges(file, &ranges);
+        Ok(Response::Done)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qvol_core::{BLOCK_BYTES, BLOCK_SIZE};
+
+    use super::{super::superblock::MIN_DEVICE_BYTES, *};
+    use crate::Buffer;
+
+    #[test]
+    fn only_a_request_that_syncs_writes_the_superblock() {
+        let (handle, path, file) = (tempfile::tempfile().unwrap(), Path::new(""), FileId::Space);
+        handle.set_len(MIN_DEVICE_BYTES).unwrap();
+        let superblock = Superblock::new(Geometry::new(MIN_DEVICE_BYTES), <_>::default());
+        superblock.write(&handle).unwrap();
+        let files = DeviceFiles::new(path, handle, superblock, None).unwrap();
+        let build_write = |index, is_durable| {
+            let buffers = vec![Buffer::new(BLOCK_SIZE).freeze()];
+            Request::Write { file, offset: index * BLOCK_BYTES, buffers, is_durable }
+        };
+        for (request, expected_count) in [
+            (build_write(0, false), 0),
+            (Request::Sync { file }, 1),
+            (build_write(2, true), 3),
+            (Request::Truncate { file, length: BLOCK_BYTES }, 3),
+            (build_write(0, true), 1),
+            (Request::Preallocate { file, bytes: 0..2 * BLOCK_BYTES, keeps_length: false }, 2),
+        ] {
+            files.execute(request).unwrap();
+            let lengths = Superblock::read(&files.handle, path).unwrap().file_lengths;
+            assert_eq!(lengths.values().sum::<u64>(), expected_count * BLOCK_BYTES);
+        }
     }
 }

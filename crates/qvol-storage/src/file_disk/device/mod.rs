@@ -7,7 +7,7 @@ mod superblock;
 
 use std::{
     fs::File,
-    io::{self, Seek, SeekFrom},
+    io,
     os::{
         fd::AsRawFd,
         unix::fs::{FileExt, FileTypeExt},
@@ -26,9 +26,9 @@ use rustix::{
 pub(super) use self::files::DeviceFiles;
 pub use self::record::DeviceRecord;
 use self::{
-    probe::{check_no_signature, read_serial},
+    probe::{check_no_signature, measure_device, read_serial},
     record::HEADER_BYTES,
-    superblock::{Geometry, MIN_DEVICE_BYTES, Superblock},
+    superblock::{Geometry, MIN_DEVICE_BYTES, Superblock, TRAILER_BYTES},
 };
 use super::{
     directory::{LOCK_RETRY_DELAY, LOCK_TIMEOUT},
@@ -44,11 +44,7 @@ pub fn is_block_device(path: &Path) -> bool {
 pub fn format_device(path: &Path) -> Result<(), OpenError> {
     let device = open_exclusively(path)?;
     check_no_signature(&device, path)?;
-    let device_bytes = measure_device(&device, path)?;
-    if device_bytes < MIN_DEVICE_BYTES {
-        let required_bytes = MIN_DEVICE_BYTES;
-        return Err(OpenError::DeviceTooSmall { path: path.into(), device_bytes, required_bytes });
-    }
+    let device_bytes = check_size(&device, path, MIN_DEVICE_BYTES)?;
     for record in DeviceRecord::ALL {
         // Any record counts: a disk whose superblocks are damaged may hold the last copy of a volume.
         if record.read(&device).map_err(|it| build_error(path, "reading it", it))?.is_some() {
@@ -56,12 +52,14 @@ pub fn format_device(path: &Path) -> Result<(), OpenError> {
         }
     }
     read_serial(&device).map_err(|cause| build_error(path, "identifying it", cause))?;
-    write_format(&device, Geometry::new(device_bytes))
-        .map_err(|cause| build_error(path, "formatting", cause))
+    write_format(&device, device_bytes).map_err(|cause| build_error(path, "formatting", cause))
 }
 
-fn write_format(device: &File, geometry: Geometry) -> io::Result<()> {
+fn write_format(device: &File, device_bytes: u64) -> io::Result<()> {
+    let geometry = Geometry::new(device_bytes);
     device.write_all_at(&Buffer::new(HEADER_BYTES as usize), 0)?;
+    // `wipefs` omits a backup GPT, from which firmware can restore the first one over the superblock.
+    device.write_all_at(&Buffer::new(TRAILER_BYTES as usize), device_bytes - TRAILER_BYTES)?;
     // An earlier format's checkpoint would be valid, because it has its own salt. Nothing else is.
     for (file, bytes) in geometry.list_ranges() {
         if matches!(file, FileId::Checkpoint(_)) {
@@ -126,8 +124,14 @@ fn open_exclusively(path: &Path) -> Result<File, OpenError> {
     }
 }
 
-fn measure_device(mut device: &File, path: &Path) -> Result<u64, OpenError> {
-    device.seek(SeekFrom::End(0)).map_err(|cause| build_error(path, "measuring it", cause))
+/// Returns the size of `device`, if that is at least `required_bytes`.
+fn check_size(device: &File, path: &Path, required_bytes: u64) -> Result<u64, OpenError> {
+    match measure_device(device).map_err(|cause| build_error(path, "measuring it", cause))? {
+        device_bytes if device_bytes >= required_bytes => Ok(device_bytes),
+        device_bytes => {
+            Err(OpenError::DeviceTooSmall { path: path.into(), device_bytes, required_bytes })
+        }
+    }
 }
 
 fn build_error(path: &Path, action: &'static str, cause: io::Error) -> OpenError {
@@ -143,7 +147,7 @@ mod tests {
         let (device, geometry) = (tempfile::tempfile().unwrap(), Geometry::new(MIN_DEVICE_BYTES));
         let ranges = geometry.list_ranges();
         ranges.iter().for_each(|it| device.write_all_at(&[1; BLOCK_SIZE], it.1.start).unwrap());
-        write_format(&device, geometry).unwrap();
+        write_format(&device, MIN_DEVICE_BYTES).unwrap();
         for (file, bytes) in ranges {
             let mut block = [2; BLOCK_SIZE];
             device.read_exact_at(&mut block, bytes.start).unwrap();

@@ -8,7 +8,10 @@ use std::{
     process::{self, Command},
 };
 
-use rustix::fs::{major, minor};
+use rustix::{
+    fs::{major, minor},
+    ioctl::{Getter, Opcode, ioctl, opcode},
+};
 
 use super::build_error;
 use crate::OpenError;
@@ -16,6 +19,15 @@ use crate::OpenError;
 /// The sysfs attributes that name a device across reboots, the most specific first.
 const SERIAL_ATTRIBUTES: [&str; 6] =
     ["dm/uuid", "md/uuid", "wwid", "device/wwid", "serial", "device/serial"];
+
+/// `_IOR(0x12, 114, size_t)` in `linux/fs.h`.
+const BLKGETSIZE64: Opcode = opcode::read::<usize>(0x12, 114);
+
+/// Returns the current size of `device`. Unlike `lseek`, this takes no lock that a discard holds.
+pub fn measure_device(device: &File) -> io::Result<u64> {
+    // SAFETY: `BLKGETSIZE64` writes one `u64`.
+    Ok(unsafe { ioctl(device, Getter::<BLKGETSIZE64, u64>::new()) }?)
+}
 
 /// Fails if `device` has the signature of a file system, a partition table, RAID, LVM or the like.
 pub fn check_no_signature(device: &File, path: &Path) -> Result<(), OpenError> {

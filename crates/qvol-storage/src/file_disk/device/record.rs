@@ -83,7 +83,10 @@ impl DeviceRecord {
         if end > SLOT_BYTES {
             return Err(io::Error::other(format!("{self:?} exceeds {SLOT_BYTES} bytes")));
         }
-        let numbers = self.read_copies(device)?.map(|copy| copy.map_or(0, |(number, _)| number));
+        // The copy that stays must be durable, also after a failed write or a crash of the process.
+        device.sync_data()?;
+        let read_number = |copy| self.read_copy(device, copy).ok().flatten().map_or(0, |it| it.0);
+        let numbers = [0, 1].map(read_number);
         let mut header = Header {
             magic: MAGIC,
             checksum: 0.into(),
@@ -97,6 +100,10 @@ impl DeviceRecord {
         for copy in if numbers[0] <= numbers[1] { [0, 1] } else { [1, 0] } {
             device.write_all_at(&buffer, self.get_offset(copy))?;
             device.sync_data()?;
+            // The failed flush of another request may have dropped the write before that sync.
+            if self.read_copy(device, copy)?.is_none_or(|it| it.0 != header.sequence_number.get()) {
+                return Err(io::Error::other(format!("the device has lost a write of {self:?}")));
+            }
         }
         Ok(())
     }
@@ -104,10 +111,13 @@ impl DeviceRecord {
     /// Makes the copies equal, so that either can be lost.
     pub(super) fn repair(self, device: &File) -> io::Result<()> {
         let [first, second] = self.read_copies(device)?;
+        if first.is_some() != second.is_some() {
+            tracing::warn!(record = ?self, "rewriting a damaged copy on the device");
+        }
+        // A crash between the two writes leaves an older copy.
         if first != second
             && let Some((_, value)) = first.max(second)
         {
-            tracing::warn!(record = ?self, "rewriting a damaged or outdated copy on the device");
             self.write(device, &value)?;
         }
         Ok(())

@@ -14,7 +14,7 @@ pub const MIN_DEVICE_BYTES: u64 = 128 << 20;
 const MIB: u64 = 1 << 20;
 const DATA_FILE_BYTES: u64 = DATA_FILE_BLOCKS * BLOCK_BYTES;
 /// Stays unused. RAID and GPT keep signatures there, which a guest's data must not imitate.
-const TRAILER_BYTES: u64 = 8 * MIB;
+pub const TRAILER_BYTES: u64 = 8 * MIB;
 
 /// The sizes of the ranges that follow the records, in their order.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -7,7 +7,8 @@ use super::MappedEngine;
 use crate::{
     Disk,
     mapped::{allocator::group::Class, check},
-    mutation::{Change, ChangeContent, Mutation, Payload, Placement, ReplicaMutation},
+    mutation::{Change, ChangeContent, Payload, Placement},
+    replica_log::ReplicaState,
 };
 
 impl<D: Disk> MappedEngine<D> {
@@ -37,8 +38,8 @@ impl<D: Disk> MappedEngine<D> {
         }
     }
 
-    /// Logs `runs`, each a block count and a version, as one staged extent whose blocks have `checksum`.
-    /// It writes no data. Returns false if no extent is free yet.
+    /// Stores `runs`, each a block count and a version, as one extent whose blocks have `checksum`. It writes
+    /// neither data nor the WAL, so only a checkpoint makes them durable. Returns false if no extent is free yet.
     pub fn map_unwritten_extent(
         &mut self,
         replica: ReplicaId,
@@ -46,10 +47,14 @@ impl<D: Disk> MappedEngine<D> {
         runs: impl Iterator<Item = (u64, LogIndex)> + Clone,
         checksum: BlockChecksum,
     ) -> bool {
+        /// That of a large write's mutation.
+        const RUN_WEIGHT: u64 = 350;
         let block_count = runs.clone().map(|(count, _)| count).sum();
         let extent = self.placer.place_extent(&mut self.store, replica, block_count);
         let Some(mut address) = extent else { return false };
         self.open_generation.record_change(self.now, 0);
+        let generation = self.store.state.generation;
+        let replica = self.store.state.replicas.get_mut(&replica).expect("it has got an extent");
         for (count, version) in runs {
             let content = ChangeContent::Data(Payload {
                 checksums: Checksums::from_elem(checksum, count as usize),
@@ -57,9 +62,12 @@ impl<D: Disk> MappedEngine<D> {
                 placement: Some(Placement::Address(address)),
                 is_damaged: false,
             });
-            let repair = ReplicaMutation::Repair(Change { first_block, version, content });
-            self.log_mutation(Mutation::Replica(replica, repair), true);
+            replica.insert_change(Change { first_block, version, content }, generation);
             (first_block, address) = (first_block + count, address + count);
+            self.wal.appended_weight += RUN_WEIGHT;
+        }
+        if self.open_generation.is_full(&self.wal) {
+            self.close_generation();
         }
         true
     }

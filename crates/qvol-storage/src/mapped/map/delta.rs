@@ -125,6 +125,10 @@ impl<'a> Delta<'a> {
         }
     }
 
+    pub fn is_purging(&self) -> bool {
+        self.layered.as_ref().is_some_and(|update| update.tree.purge.is_some())
+    }
+
     /// Returns how many more pages the purge may replace.
     pub fn count_purge_pages(&self) -> usize {
         let update = self.layered.as_ref().filter(|update| update.tree.purge.is_some());

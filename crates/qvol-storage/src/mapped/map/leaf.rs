@@ -110,16 +110,15 @@ pub fn has_overlapping_runs(page: &[u8]) -> bool {
 
 /// Returns the parts of the runs of `page`, which `id` names, that lie in `blocks`.
 pub fn decode_runs(page: &[u8], id: PageId, blocks: Range<u64>) -> impl Iterator<Item = Run> {
-    let (body, entries, start) = (get_body(page), view_entries::<RawRun>(page), blocks.start);
-    let count = entries.partition_point(|run| u64::from(run.first_block.get()) < blocks.end);
+    let (body, entries) = (get_body(page), view_entries::<RawRun>(page));
+    let Range { start, end } = blocks;
+    // Any earlier run may reach `start` if they overlap. Unlike a search, one pass lets the CPU prefetch.
     let skipped_count = match id.has_overlapping_runs() {
         true => 0,
-        false => entries[..count]
-            .iter()
-            .rposition(|run| run.get_blocks().end <= start)
-            .map_or(0, |it| it + 1),
+        false => entries.partition_point(|run| run.get_blocks().end <= start),
     };
-    (entries[skipped_count..count].iter())
+    (entries[skipped_count..].iter())
+        .take_while(move |run| u64::from(run.first_block.get()) < end)
         .filter(move |run| run.get_blocks().end > start)
         .map(move |run| run.decode(&blocks, body))
 }

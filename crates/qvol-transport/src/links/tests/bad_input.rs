@@ -77,6 +77,8 @@ fn bad_frames_and_identities_close_only_their_connection() {
         (encode_hello(Hello::for_test(None)), encode_hello(Hello::for_test(Some("x"))));
     let message = encode_message(build_control_message(1));
     let host_only = encode_message(Message::Catalog(Box::default()));
+    let targets = vec![qvol_core::SearchTarget::Name(0); 1 << 18];
+    let long_list = encode_message(Message::StartSearch(targets));
     let from_shard = Envelope {
         weight: Default::default(),
         from: Part::Shard(Slot(0)),
@@ -100,6 +102,7 @@ fn bad_frames_and_identities_close_only_their_connection() {
         (Role::Host, [frontend_hello.clone(), encode_frame(&Frame::Message(from_shard.clone()))]),
         (Role::Host, [encode_hello(shard_hello.clone()), vec![]]),
         (Role::Frontend, [frontend_hello.clone(), host_only]),
+        (Role::Frontend, [frontend_hello.clone(), long_list]),
         (Role::Frontend, [frontend_hello.clone(), encode_frame(&Frame::Message(from_shard))]),
         (Role::Frontend, [frontend_hello.clone(), encode_frame(&Frame::Message(to_shard))]),
         (Role::Frontend, [encode_hello(shard_hello), vec![]]),

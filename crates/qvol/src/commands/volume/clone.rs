@@ -2,7 +2,7 @@
 
 use qvol_admin::{Client, CloneRequest};
 
-use super::batches::NamingArgs;
+use super::{batches::NamingArgs, placement::PlacementArgs};
 use crate::commands::{
     admin::*,
     image::wait_for_publication,
@@ -19,15 +19,8 @@ pub struct CloneArgs {
     /// At least the snapshot's size, which is the default
     #[arg(long, value_parser = super::parse_volume_size)]
     size: Option<u64>,
-    /// Accept a size above both 256 GiB and ten times the largest disk
-    #[arg(long)]
-    allow_oversize: bool,
-    /// Put a replica on each of these hosts, and place the others among the image's holders
-    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
-    nodes: Vec<String>,
-    /// The tenant that owns the volume [default: the certificate's, or the snapshot's]
-    #[arg(long, value_name = "NAME")]
-    tenant: Option<String>,
+    #[command(flatten)]
+    placement: PlacementArgs,
     /// Put a replica on the guest's host, unless that is down, draining or full
     #[arg(long, value_name = "HOST")]
     near: Option<String>,
@@ -41,10 +34,10 @@ impl CloneArgs {
             generate_names: self.naming.generate_name,
             further_count: names.len() as u32,
             size_bytes: self.size,
-            allow_oversize: self.allow_oversize,
-            nodes: self.nodes,
+            allow_oversize: self.placement.allow_oversize,
+            nodes: self.placement.nodes,
             near: self.near,
-            tenant: self.tenant,
+            tenant: self.placement.tenant,
         };
         let (mut snapshot, mut size_bytes) = (self.snapshot, 0);
         let outcomes = self.naming.create_in_batches(&names, |batch| {

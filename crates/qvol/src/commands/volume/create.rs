@@ -5,7 +5,7 @@ use qvol_admin::{
     ApiError, Client, CreateOutcome, CreateRequest, ErrorKind, VolumeReport, has_unfinished_import,
 };
 
-use super::batches::NamingArgs;
+use super::{batches::NamingArgs, placement::PlacementArgs};
 use crate::commands::admin::*;
 
 #[derive(clap::Args)]
@@ -15,15 +15,8 @@ pub struct CreateArgs {
     /// Such as 10GiB or 10G. Space is allocated as it is written
     #[arg(long, value_parser = super::parse_volume_size)]
     size: u64,
-    /// Accept a size above both 256 GiB and ten times the largest disk
-    #[arg(long)]
-    allow_oversize: bool,
-    /// Put a replica on each of these hosts, and place the others by rack and free space
-    #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
-    nodes: Vec<String>,
-    /// The tenant that owns the volume [default: the certificate's, or none]
-    #[arg(long, value_name = "NAME")]
-    tenant: Option<String>,
+    #[command(flatten)]
+    placement: PlacementArgs,
     /// Succeed if the volume exists, and has at least this size
     #[arg(long, conflicts_with = "generate_name")]
     if_not_exists: bool,
@@ -50,12 +43,8 @@ impl CreateArgs {
     fn create_all(&self, client: &Client) -> anyhow::Result<Vec<CreateOutcome>> {
         let mut outcomes = self.naming.create_in_batches(&self.naming.list_names()?, |batch| {
             Ok(client.create_volumes(&CreateRequest {
-                names: batch.to_vec(),
                 generate_names: self.naming.generate_name,
-                size_bytes: self.size,
-                allow_oversize: self.allow_oversize,
-                nodes: self.nodes.clone(),
-                tenant: self.tenant.clone(),
+                ..self.placement.build_request(batch, self.size)
             })?)
         })?;
         let is_refused =
@@ -72,7 +61,7 @@ impl CreateArgs {
 
     fn check_existing(&self, volume: &VolumeReport) -> Result<(), ApiError> {
         let cause = match volume.size_bytes {
-            _ if self.tenant.is_some() && volume.tenant != self.tenant => {
+            _ if self.placement.tenant.is_some() && volume.tenant != self.placement.tenant => {
                 "is not that tenant's".to_owned()
             }
             0 => "none of its hosts answers".to_owned(),

@@ -8,6 +8,7 @@ mod disk_options;
 mod limits;
 mod list;
 mod moving;
+pub mod placement;
 mod recover;
 mod resize;
 mod show;

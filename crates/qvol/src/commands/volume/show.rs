@@ -100,6 +100,8 @@ fn format_client_id(client: &ClientReport) -> String {
 
 pub fn format_volume(volume: &VolumeReport) -> String {
     let age = volume.state_age_seconds.map(|age| format!(" for {}", format_age(age)));
+    let writer = volume.clients.iter().rfind(|client| client.role == ClientRole::Writer);
+    let writer_host = writer.and_then(|client| client.host.as_ref());
     let fields = [
         ("Name", format!("{} (id {})", volume.name, volume.id)),
         ("Size", format_volume_size(volume)),
@@ -113,7 +115,7 @@ pub fn format_volume(volume: &VolumeReport) -> String {
         ("State", format_state(volume) + &age.unwrap_or_default()),
         ("Epoch", format!("{}, generation {}", volume.epoch, volume.generation)),
         ("Controller", format_optional(volume.controller.as_ref(), String::clone)),
-        ("Writer", format_optional(volume.writer.as_ref(), String::clone)),
+        ("Writer", format_optional(writer_host.or(volume.writer.as_ref()), String::clone)),
         ("Guest ID", format_optional(volume.guest_id.as_ref(), String::clone)),
         ("Open on", join_names(&volume.frontends)),
         ("Limits", format_optional(volume.limits, format_limits)),

@@ -48,7 +48,11 @@ impl UriArgs {
             Format::Libvirt => Some(GuestFormat::Libvirt),
         };
         let selector = self.volume.to_selector();
-        let volume = client.get_selected_volume(&selector)?;
+        let volume = client.get_selected_volume(&match selector.id {
+            Some(_) => selector.clone(),
+            // Unlike a report, this refuses a name that several volumes have.
+            None => client.pin_volume(&selector)?,
+        })?;
         let volume_id: VolumeId =
             volume.id.parse().context("the node reported an invalid volume id")?;
         if let (Some(_), Some(current), Some(requested)) =

@@ -73,6 +73,13 @@ impl DiskManager {
         }
     }
 
+    /// Whether no disk has the current table, and one is getting it.
+    pub(super) fn is_first_backup_pending(&self) -> bool {
+        let is_current = |state: &BackupState| matches!(state, BackupState::Written(table) if self.saved_table.as_ref() == Some(table));
+        self.backups.values().any(|it| *it == BackupState::Writing)
+            && !self.backups.values().any(is_current)
+    }
+
     /// Reads the disks that only `backup` has, and ignores the paths of those that it has removed.
     pub(super) fn restore_backup(&mut self, backup: &DiskTable) {
         let open_slots = self.directories.values().filter_map(|state| match state {

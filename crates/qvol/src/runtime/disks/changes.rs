@@ -11,7 +11,7 @@ use qvol_core::{CallError, DiskChange, DiskMode, DiskRequest, MAX_DISK_COUNT, Re
 use qvol_transport::credentials::Identity;
 
 use super::{
-    DiskManager, Event,
+    DiskManager, Event, MAX_EVENT_COUNT, READ_INTERVAL,
     label::DirectoryContent,
     table::{DirectoryState, DiskTable},
 };
@@ -40,10 +40,20 @@ impl DiskManager {
     }
 
     fn answer_request(&mut self, request: DiskRequest, result: anyhow::Result<Reply>) {
-        self.assign_slots();
-        self.publish_disks();
         let result = result.map_err(|error| CallError::Refused(format!("{error:#}")));
-        self.shards.answer_request(request, result);
+        if self.held_answers.len() < MAX_EVENT_COUNT {
+            self.held_answers.push((request, result, Instant::now() + READ_INTERVAL));
+        }
+    }
+
+    /// A change is answered once it outlasts the loss of the table, unless all disks fail or hang.
+    pub(super) fn release_answers(&mut self) {
+        let (is_waiting, now) = (self.is_first_backup_pending(), Instant::now());
+        for (request, result, _) in
+            self.held_answers.extract_if(.., |it| !is_waiting || now >= it.2)
+        {
+            self.shards.answer_request(request, result);
+        }
     }
 
     /// Keeps `table` only if it can be saved.

@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use qvol_core::{DiskInfo, DiskMode, DiskRequest, Slot};
+use qvol_core::{CallResult, DiskInfo, DiskMode, DiskRequest, RecordError, Slot};
 use qvol_node::{MarkerOptions, ShardError, Shards};
 use qvol_transport::credentials::Identity;
 
@@ -28,7 +28,7 @@ use self::{
 };
 use super::{
     cache_directory::get_cache_directory,
-    disk::{DataDirectory, Pinning},
+    disk::{DataDirectory, NeedsRestart, Pinning},
     disk_files::{find_wal_path, read_wal_identity},
 };
 use crate::config::NodeConfig;
@@ -49,9 +49,6 @@ enum Event {
     /// The directory of a [`qvol_core::DiskChange::Add`] is formatted, or is refused.
     Prepared(DiskRequest, anyhow::Result<DirectoryContent>),
 }
-
-/// Is called once, when each disk serves or is refused. A host's only disk passes on its refusal.
-type StartCallback = Box<dyn FnOnce(Result<(), ShardError>) + Send>;
 
 /// The disks that a node starts with.
 pub struct DiskSet {
@@ -86,11 +83,13 @@ impl DiskSet {
         self.table.entries.iter().map(|(slot, entry)| (*slot, entry.mode)).collect()
     }
 
-    /// Returns at once, when the gateway knows of each disk.
+    /// Returns at once, when the gateway knows of each disk. Calls `on_start` when each disk serves or
+    /// is refused, and `on_exit` if the host's only disk is refused with a [`NeedsRestart`].
     pub fn start(
         self,
         shards: Shards,
-        on_start: impl FnOnce(Result<(), ShardError>) + Send + 'static,
+        on_start: impl FnOnce() + Send + 'static,
+        on_exit: impl FnOnce(ShardError) + Send + 'static,
     ) -> io::Result<()> {
         let (sender, receiver) = mpsc::sync_channel(MAX_EVENT_COUNT);
         let request_sender = sender.clone();
@@ -110,6 +109,8 @@ impl DiskSet {
             errors: BTreeMap::new(),
             unsettled_paths: self.paths.iter().cloned().collect(),
             on_start: Some(Box::new(on_start)),
+            on_exit: Some(Box::new(on_exit)),
+            held_answers: Vec::new(),
             set: self,
             shards,
             sender,
@@ -153,7 +154,10 @@ struct DiskManager {
     errors: BTreeMap<PathBuf, String>,
     /// The directories that `on_start` waits for.
     unsettled_paths: BTreeSet<PathBuf>,
-    on_start: Option<StartCallback>,
+    on_start: Option<Box<dyn FnOnce() + Send>>,
+    on_exit: Option<Box<dyn FnOnce(ShardError) + Send>>,
+    /// They wait for a backup of the table, each until its deadline.
+    held_answers: Vec<(DiskRequest, CallResult, Instant)>,
     shards: Shards,
     sender: SyncSender<Event>,
 }
@@ -186,11 +190,12 @@ impl DiskManager {
                 self.unsettled_paths.retain(|path| !self.errors.contains_key(path));
             }
             if let Some(on_start) = self.on_start.take_if(|_| self.unsettled_paths.is_empty()) {
-                on_start(Ok(()));
+                on_start();
             }
             // The labels make up for a table that is outdated, and the marker reports the directory.
             _ = self.save_table();
             self.start_backups();
+            self.release_answers();
         }
     }
 
@@ -237,8 +242,12 @@ impl DiskManager {
         self.shards.stop_shard(slot);
         // The next read comes after a pause.
         self.directories.insert(path.clone(), DirectoryState::Unreadable);
-        match self.on_start.take_if(|_| self.directories.len() == 1) {
-            Some(on_start) => on_start(Err(error)),
+        let needs_restart = error.is::<NeedsRestart>() || error.is::<RecordError>();
+        match self.on_exit.take_if(|_| needs_restart && self.directories.len() == 1) {
+            Some(on_exit) => {
+                self.on_start = None;
+                on_exit(error);
+            }
             None => self.record_error(&path, format!("{:#}", anyhow::Error::from_boxed(error))),
         }
     }

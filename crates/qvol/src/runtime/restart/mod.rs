@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use qvol_admin::{Client, HostSelection};
+use qvol_admin::{Client, HostSelection, StopBlocker};
 use qvol_node::{Handle, Host, Options, RestartError, Shards, SuspendedHost, suspend_host};
 use qvol_transport::credentials::Credentials;
 use rustix::process::{Signal, getpid, kill_process};
@@ -109,8 +109,8 @@ impl Restarter {
         Ok(Host::resume(options, self.predecessor.take())?)
     }
 
-    /// Returns `guards` if `host` stops. Before a restart it drops them.
-    pub fn run_host<T>(self, host: Host, guards: T) -> anyhow::Result<T> {
+    /// Returns `guards` if `host` stops. Before a restart it passes them to `release`.
+    pub fn run_host<T>(self, host: Host, guards: T, release: fn(T)) -> anyhow::Result<T> {
         listeners::set_inherited(Vec::new());
         let (gateway, shards) = (host.get_handle(), host.get_shards());
         let (plan_sender, plans) = mpsc::channel();
@@ -134,7 +134,7 @@ impl Restarter {
         }
         exit_if_disk_hangs(&requester)?;
         tracing::info!(connection_count = host.sockets.len(), "running the new program");
-        drop(guards);
+        release(guards);
         match (Inheritance { host, listeners, requester }).execute(&binary)? {}
     }
 }
@@ -257,8 +257,11 @@ impl Checks {
         let name = self.credentials.get_identity().name;
         let verdict =
             client.check_stop(&HostSelection { nodes: vec![name.clone()], rack: None })?;
-        ensure!(verdict.is_ok, "a volume needs this host; see `qvol host ok-to-stop {name}`");
-        Ok(())
+        let Some(StopBlocker { volume, cause }) = verdict.blockers.first() else { return Ok(()) };
+        let count = verdict.blockers.len();
+        bail!(
+            "volume {volume} needs this host ({cause}); `qvol host ok-to-stop {name}` lists all {count}"
+        )
     }
 }
 

@@ -32,6 +32,8 @@ use crate::{
 
 /// The longest that an entry waits for a quorum before skipped members get it too.
 const MAX_COMMIT_DELAY: Duration = from_millis(25);
+/// A member that works off older entries than this beside a prompt quorum is skipped.
+const MAX_LAG: Duration = from_millis(500);
 /// A device is slow if it takes this much more than four times as long as the quorum's. A saturated
 /// one never does, because its shard keeps its queue short.
 const SLOW_DEVICE_MARGIN: Duration = from_millis(10);
@@ -370,6 +372,25 @@ impl Replication {
             })
     }
 
+    /// Whether the member acknowledges entries, but far later than the quorum, and does not hold
+    /// the writes. If another member failed, the next commit would wait for that whole backlog.
+    fn is_lagging(&self, context: &Context, follower_index: usize) -> bool {
+        let window = &self.group.get_followers()[follower_index].window;
+        let Some((index, sent_at)) = window.get_first_in_flight() else { return false };
+        let lag = context.get_elapsed(sent_at);
+        lag > MAX_LAG
+            && index <= self.log.get_commit_index()
+            && !window.exceeds_usual_buffer(get_buffer_limit(context.buffering_volumes.len()) / 2)
+            && context.get_elapsed(window.get_advanced_at()) < MAX_LAG / 2
+            && !context.is_overloaded
+            && self.group.has_quorum(|other| {
+                let timeout =
+                    context.latencies.get(other.get_member(), Exchange::Write).get_timeout();
+                let quorum_time = timeout + other.window.get_credit().queue_time;
+                other.is_following() && quorum_time < MAX_LAG / 16
+            })
+    }
+
     /// A read has found that `member` lacks a write through `index`.
     pub fn record_incomplete(&mut self, member: Member, index: LogIndex) {
         if let Some(follower_index) = self.group.find_index(member) {
@@ -630,7 +651,7 @@ impl Replication {
                 // The lease drops the entries that are in the shard's queue.
                 self.send_lease(context, index);
             }
-            let must_skip = self.update_lag(context, index);
+            let must_skip = self.update_lag(context, index) || self.is_lagging(context, index);
             let follower = &mut self.group.get_followers_mut()[index];
             if must_skip {
                 self.skip_follower(context, index);

@@ -35,6 +35,8 @@ pub(super) struct SendWindow {
     /// The member may use the whole buffer, until that is empty again.
     is_buffer_kept_open: bool,
     highest_acknowledged_index: LogIndex,
+    /// When that entry was sent. A lower entry that was sent earlier and is still in flight is lost.
+    highest_acknowledged_sent_at: Duration,
     /// The last acknowledgement of an entry, or when the window stopped being empty.
     acknowledged_at: Duration,
     /// The last evidence that the first entry in flight is not lost.
@@ -55,6 +57,7 @@ impl Default for SendWindow {
             pause_bytes: 0,
             is_buffer_kept_open: false,
             highest_acknowledged_index: 0,
+            highest_acknowledged_sent_at: Duration::ZERO,
             acknowledged_at: Duration::ZERO,
             advanced_at: Duration::ZERO,
             turn_interval: Duration::ZERO,
@@ -131,8 +134,12 @@ impl SendWindow {
 
     /// Whether entry `index` is buffered, or may have been on its way or queued until `min_time`.
     pub fn is_pending(&self, index: LogIndex, min_time: Duration) -> bool {
-        let is_recent = |sent: &SentEntry| sent.sent_at.max(self.advanced_at) >= min_time;
-        self.buffer.contains_key(index) || self.in_flight.get(index).is_some_and(is_recent)
+        let may_arrive = |sent: &SentEntry| {
+            let is_lost = index < self.highest_acknowledged_index
+                && sent.sent_at < self.highest_acknowledged_sent_at;
+            !is_lost && sent.sent_at.max(self.advanced_at) >= min_time
+        };
+        self.buffer.contains_key(index) || self.in_flight.get(index).is_some_and(may_arrive)
     }
 
     /// Returns `entry` if it is to be sent now, as a repetition or within the credit, or buffers it.
@@ -172,7 +179,11 @@ impl SendWindow {
 
     /// Follows [`Self::set_credit`] with the same acknowledgement's credit.
     pub fn record_ack(&mut self, indexes: Range<LogIndex>, now: Duration) {
-        self.highest_acknowledged_index = self.highest_acknowledged_index.max(indexes.end - 1);
+        let last_index = indexes.end - 1;
+        if last_index > self.highest_acknowledged_index {
+            self.highest_acknowledged_index = last_index;
+            self.highest_acknowledged_sent_at = self.get_sent_at(last_index).unwrap_or_default();
+        }
         let interval = now - std::mem::replace(&mut self.acknowledged_at, now);
         self.turn_interval = interval.min(self.credit.queue_time).max(self.turn_interval * 7 / 8);
         // Writes go on at three quarters of the member's rate until it has caught up.

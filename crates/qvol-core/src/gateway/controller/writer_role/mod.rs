@@ -34,6 +34,8 @@ struct BlockedRequest<'a> {
     connection: &'a NumberedConnection,
     is_admission: bool,
     refusal: Refusal,
+    /// The blocker's session still reports its connection, or may not have found this controller yet.
+    is_blocker_reported: bool,
 }
 
 /// A request that waits for the end of `blocker`.
@@ -279,7 +281,8 @@ impl WriterRole {
         sessions: &Sessions,
         request: BlockedRequest<'_>,
     ) {
-        let BlockedRequest { session, connection, is_admission, mut refusal } = request;
+        let BlockedRequest { session, connection, is_admission, mut refusal, is_blocker_reported } =
+            request;
         let NumberedConnection { client, number, tag } = connection;
         let volume = &group.get_config().name;
         if let Refusal::InUse(blocker) = &refusal {
@@ -293,7 +296,9 @@ impl WriterRole {
             // A tool's turn may end soon. A running guest's does not.
             let is_final = waiter.blocker_state.is_some_and(|state| {
                 let is_running = state == ClientState::Connected || blocker.client.is_one_process();
-                is_admission || (blocker.client.is_guest() && is_running)
+                // The last report of a frontend that has crashed outlasts the answer of its next start.
+                let is_report_outdated = is_blocker_reported && state != ClientState::Connected;
+                !is_report_outdated && (is_admission || (blocker.client.is_guest() && is_running))
             });
             if !is_final && context.get_elapsed(waiter.since) < context.settings.writer_wait {
                 return;
@@ -376,7 +381,9 @@ fn apply_requests<'a>(
             true => change.admit_guest(record, is_connected),
             false => change.grant_claim(record, connection.get_group(), is_connected),
         };
-        Some(BlockedRequest { session, connection, is_admission, refusal: result.err()? })
+        let refusal = result.err()?;
+        let is_blocker_reported = matches!(&refusal, Refusal::InUse(it) if is_connected(it));
+        Some(BlockedRequest { session, connection, is_admission, refusal, is_blocker_reported })
     };
     requests.filter_map(apply_request).collect()
 }

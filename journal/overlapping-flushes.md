@@ -31,4 +31,4 @@ Syncs are held on write-through devices too, because Linux reports an error to o
 A held sync also delayed the next one, so two may now be unreported at once. In five alternating pairs of the last row's load, on a busier machine, one sync gave 1,497, 1,334, 2,078, 2,133 and 1,484 writes a second.
 Two gave 1,855, 2,520, 1,668, 2,800 and 2,470. The light writer's median was lower in four pairs.
 
-**Limit.** The engine sees only its own flushes. A device that drops its cache in another program's flush, and reports that to nobody else, has lied about a later flush.
+**Limit.** The engine sees only [its own node's flushes](bugs/foreign-flush-dropped-a-write-back.md). A device that drops its cache in another program's flush, and reports that to nobody else, has lied about a later flush.

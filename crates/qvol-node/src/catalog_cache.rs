@@ -68,7 +68,7 @@ fn save_catalog(path: &Path, catalog: &CatalogCopy) -> io::Result<u64> {
     let temporary_path = path.with_added_extension("new");
     let mut file = File::create(&temporary_path)?;
     file.write_all(&bytes)?;
-    file.sync_data()?;
+    qvol_flush::sync_data(&file)?;
     let link_path = path.with_added_extension(LINK_EXTENSIONS[0]);
     _ = fs::remove_file(&link_path);
     _ = fs::hard_link(&temporary_path, link_path);
@@ -95,7 +95,7 @@ impl SavedFile {
             let length = saved.length + record.len() as u64;
             if length <= 2 * saved.initial_length {
                 file.write_all(&record)?;
-                file.sync_data()?;
+                qvol_flush::sync_data(&file)?;
                 return Ok(Self { catalog: catalog.clone(), length, ..saved });
             }
         }

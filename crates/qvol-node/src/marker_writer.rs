@@ -146,7 +146,7 @@ impl MarkerWriter {
         };
         if marker.needs_sync_since(saved) {
             write_at(&encode_marker(marker), 0)?;
-            file.handle.sync_data()?;
+            qvol_flush::sync_data(&file.handle)?;
         } else {
             for (index, stamp) in marker.stamps.iter().enumerate() {
                 if saved.stamps.get(index) != Some(stamp) {
@@ -206,12 +206,12 @@ impl MarkerFile {
         }
         let handle = OpenOptions::new().write(true).open(&path)?;
         handle.write_all_at(&bytes, 0)?;
-        handle.sync_data()?;
+        qvol_flush::sync_data(&handle)?;
         Ok(Self { path, handle })
     }
 
     fn sync_and_verify(&self) -> io::Result<()> {
-        self.handle.sync_data()?;
+        qvol_flush::sync_data(&self.handle)?;
         self.verify_path()
     }
 

@@ -27,7 +27,7 @@ pub fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
         }
     }
     // Syncing a directory does not persist its own name.
-    File::open(parent)?.sync_all()
+    qvol_flush::sync_all(&File::open(parent)?)
 }
 
 /// Replaces `path` atomically, keeps its owner, and creates its directory if need be.
@@ -42,7 +42,7 @@ pub fn write_atomically(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> io
         _ = fchown(file.as_file(), Some(old.uid()), None);
     }
     file.write_all(content.as_ref())?;
-    file.as_file().sync_all()?;
+    qvol_flush::sync_all(file.as_file())?;
     file.persist(&path)?;
-    File::open(directory)?.sync_all()
+    qvol_flush::sync_all(&File::open(directory)?)
 }

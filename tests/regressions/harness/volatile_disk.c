@@ -7,6 +7,7 @@
 //   read_error N fails N of 1000 reads
 //   write_error N   fails all writes if N is 1
 //   flush_error N   fails N of 1000 flushes, each of which reverts writes as `cut` does
+//   flush_error_after N   fails the first flush after a write at sector N, likewise
 //   bad_start N, bad_end N   the sectors whose reads fail, until a write touches them
 //   io_delay N   delays each read and write by N microseconds
 #define FUSE_USE_VERSION 31
@@ -30,7 +31,7 @@ static char *disk;
 static size_t disk_size;
 static struct undo_record *undo_log;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
-static volatile int has_write_errors, flush_error_rate;
+static volatile int has_write_errors, flush_error_rate, flush_error_sector = -1, must_fail_flush;
 static volatile int is_cut, read_error_rate, io_delay, bad_start, bad_end, cut_sectors[8],
     cut_sector_count;
 
@@ -107,6 +108,8 @@ static int write_file(const char *path, const char *buffer, size_t length, off_t
       has_write_errors = value;
     if (!strcmp(command, "flush_error"))
       flush_error_rate = value;
+    if (!strcmp(command, "flush_error_after"))
+      flush_error_sector = value;
     if (!strcmp(command, "cut_at") && cut_sector_count < 8)
       cut_sectors[cut_sector_count++] = value;
     if (!strcmp(command, "bad_start"))
@@ -142,6 +145,10 @@ static int write_file(const char *path, const char *buffer, size_t length, off_t
     undo_log = record;
     if (has_bad_sector(offset, length))
       bad_end = 0;
+    if (offset == flush_error_sector * 512L) {
+      flush_error_sector = -1;
+      must_fail_flush = 1;
+    }
     memcpy(disk + offset, buffer, length);
   }
   pthread_mutex_unlock(&mutex);
@@ -149,7 +156,8 @@ static int write_file(const char *path, const char *buffer, size_t length, off_t
 }
 static int sync_file(const char *path, int is_data_only, struct fuse_file_info *info) {
   pthread_mutex_lock(&mutex);
-  int result = is_cut || random() % 1000 < flush_error_rate ? -EIO : 0;
+  int result = is_cut || must_fail_flush || random() % 1000 < flush_error_rate ? -EIO : 0;
+  must_fail_flush = 0;
   clear_undo_log(result != 0);
   pthread_mutex_unlock(&mutex);
   return result;

@@ -101,7 +101,8 @@ impl Directory {
         }
         directory.resume_move()?;
         // A killed process may have left unsynced directory entries.
-        directory.handle.sync_all().map_err(|cause| directory.build_error("fsync", cause))?;
+        qvol_flush::sync_all(&directory.handle)
+            .map_err(|cause| directory.build_error("fsync", cause))?;
         Ok(directory)
     }
 
@@ -181,12 +182,12 @@ impl Directory {
         }
         let present_files = list_files(&subdirectory)?;
         // Otherwise a crash could keep a new, empty file, and undo the rename of its original.
-        subdirectory.sync_all()?;
-        self.handle.sync_all()?;
+        qvol_flush::sync_all(&subdirectory)?;
+        qvol_flush::sync_all(&self.handle)?;
         for file in list_mapped_files().filter(|file| !present_files.contains(file)) {
             open_direct(&subdirectory, &file.to_string(), true)?;
         }
-        subdirectory.sync_all()?;
+        qvol_flush::sync_all(&subdirectory)?;
         self.uses_subdirectory.store(true, Ordering::Release);
         Ok(())
     }
@@ -290,8 +291,8 @@ impl Directory {
             file.write_all(text.as_bytes())?;
             file.set_len(text.len() as u64)?;
         }
-        file.sync_all()?;
-        self.handle.sync_all()
+        qvol_flush::sync_all(&file)?;
+        qvol_flush::sync_all(&self.handle)
     }
 
     fn check_file_system(&self) -> Result<(), OpenError> {
@@ -303,7 +304,7 @@ impl Directory {
             let mut block = Buffer::new(BLOCK_SIZE);
             block.fill(1);
             file.write_all_at(&block, 0).map_err(|cause| ("writing", cause))?;
-            file.sync_data().map_err(|cause| ("fsync", cause))?;
+            qvol_flush::sync_data(&file).map_err(|cause| ("fsync", cause))?;
             let is_buffered = is_buffered_by_ext4(&file);
             punch_hole(&file, 0, BLOCK_SIZE as u64).map_err(|cause| ("hole punching", cause))?;
             Ok(is_buffered)

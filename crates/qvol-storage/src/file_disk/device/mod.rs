@@ -79,7 +79,7 @@ pub fn read_device_record(path: &Path, record: DeviceRecord) -> io::Result<Optio
 pub fn write_device_record(path: &Path, record: DeviceRecord, value: &[u8]) -> io::Result<()> {
     let device = open_device(path, OFlags::RDWR)?;
     Superblock::read(&device, path).map_err(io::Error::other)?;
-    record.write(&device, value)
+    qvol_flush::run_flush(&device, || record.write(&device, value))
 }
 
 /// Returns what stands for the WAL's inode and birth time: a hash of the serial, and the format's time.

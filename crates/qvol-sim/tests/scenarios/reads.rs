@@ -238,5 +238,49 @@ fn repeats_of_deep_read_queues_do_not_overload_the_disks() {
     let latencies = guests.iter().flat_map(|guest| guest.list_latencies(&cluster, &period));
     let longest_wait = latencies.max().unwrap();
     println!("the longest wait is {longest_wait:?}");
-    assert!(longest_wait < 2 * TIMEOUT);
+    assert!(longest_wait < TIMEOUT * 3 / 2);
+}
+
+/// The link needs 2.5 s for one read of each guest.
+#[test]
+fn reads_on_a_congested_link_wait_about_as_long_as_their_data_needs() {
+    for (guest_count, read_bytes, slowdown) in
+        [(15, 2 << 20, 100), (60, 4 << 20, 12), (1, 2 << 20, 1500)]
+    {
+        let mut options = build_options();
+        // A simulated machine has one queue for all connections, so leases wait behind the data too.
+        options.settings.failure_timeout = from_millis(2000);
+        let mut cluster = Cluster::new(options, 1 << 20);
+        let mut guests = Guest::start_all(&mut cluster, read_bytes, &vec![E; guest_count]);
+        guests.iter().for_each(|guest| guest.fill_volume(&mut cluster));
+        cluster.run_for(from_millis(5000));
+        cluster.set_receive_slowdown(E, slowdown);
+        let load = Load::random(Access::Read, read_bytes, 1);
+        guests.iter_mut().for_each(|guest| guest.load = Some(load));
+        let period = run_guests(&mut cluster, &mut guests, 3 * TIMEOUT);
+        cluster.check_no_request_failed();
+        let latencies = guests.iter().flat_map(|guest| guest.list_latencies(&cluster, &period));
+        let longest_wait = latencies.max().unwrap();
+        println!("{guest_count} guests: the longest wait is {longest_wait:?}");
+        assert!(longest_wait < TIMEOUT);
+    }
+}
+
+#[test]
+fn a_late_read_does_not_restart_when_a_reader_connects() {
+    let mut cluster = Cluster::new(build_options(), 1 << 20);
+    let client = cluster.attach_writer(E);
+    cluster.write(client, X);
+    let lost_replies = cluster.intercept(Action::Drop, ANY, ANY, match_reply!(QueryResult { .. }));
+    let queries = cluster.intercept(Action::Watch, ANY, ANY, match_request!(Query { .. }));
+    cluster.submit(client, Access::Read, 0..8);
+    cluster.run_for(from_millis(100));
+    let version = cluster.get_config(VOLUME).version;
+    cluster.add_client(B, VOLUME);
+    cluster.run_for(from_millis(1500));
+    assert_ne!(cluster.get_config(VOLUME).version, version);
+    assert_eq!(cluster.get_matches(queries).len(), 3, "one query for each member");
+    cluster.remove_rules(&[lost_replies]);
+    cluster.run_until(TIMEOUT, |world| world.get_pending_count(client) == 0);
+    cluster.check_no_request_failed();
 }

@@ -15,8 +15,14 @@ use crate::{
 };
 
 /// A burst of reads is late before any answer has shown its latency, and hedges add to an overload.
-/// So only 1 MiB of them is in flight to each member.
-const MAX_HEDGED_BLOCKS: u64 = 256;
+/// So only 512 KiB of them is in flight to each member.
+const MAX_HEDGED_BLOCKS: u64 = 128;
+/// A small read costs a disk about as much as one of this size.
+const MIN_HEDGE_BLOCKS: u64 = 16;
+/// No disk or link takes this long for a read without a backlog.
+const MIN_BACKLOG_LATENCY: Duration = Duration::from_millis(20);
+/// Repeats back off to this multiple of the loss timeout. A later reply is no sample.
+const MAX_LOSS_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Hash)]
 struct Request {
@@ -33,9 +39,11 @@ pub(super) struct Hedging {
     /// The unanswered requests of hedged reads, by token. They outlive their read, since the slower
     /// answer is a sample too.
     requests: BTreeMap<(u64, Member), Request>,
+    /// The token and the time of each member's last reply to one of those.
+    late_replies: BTreeMap<Member, (u64, Duration)>,
 }
 
-/// A request that is unanswered for this long limits no hedge, and is limited by none.
+/// A request that has waited this long may be lost, so it limits no hedge, and is repeated.
 fn get_loss_timeout(context: &Context) -> Duration {
     context.settings.failure_timeout * 2
 }
@@ -54,13 +62,33 @@ impl Hedging {
             // Parallel reads finish in bursts, so the gap between two is no latency.
             (read.asked_at >= previous).then(|| context.get_elapsed(read.asked_at))
         } else {
-            self.requests.remove(&(token, member)).map(|it| context.get_elapsed(it.sent_at))
+            self.requests.remove(&(token, member)).map(|request| {
+                let start_time = self.get_wait_start(token, member, request.sent_at);
+                self.late_replies.insert(member, (token, context.now));
+                context.get_elapsed(start_time)
+            })
         };
         context.latencies.record_reply(member, Exchange::Read, latency, context.now);
     }
 
+    /// A request does not wait for `member` while that still answers this volume's earlier ones.
+    fn get_wait_start(&self, token: u64, member: Member, sent_at: Duration) -> Duration {
+        let reply = self.late_replies.get(&member).filter(|(answered, _)| *answered < token);
+        reply.map_or(sent_at, |(_, replied_at)| sent_at.max(*replied_at))
+    }
+
     fn get_start_time(&self, read: &Read) -> Duration {
-        if read.asked.len() == 1 { read.asked_at.max(self.progress_at) } else { read.asked_at }
+        let progress_at = if read.asked.len() == 1 { self.progress_at } else { Duration::ZERO };
+        let sent_at = read.asked_at.max(progress_at);
+        read.asked.last().map_or(sent_at, |it| self.get_wait_start(read.token, *it, sent_at))
+    }
+
+    /// Whether `read` is to be sent to the reachable `member` again. Its reply is most likely queued,
+    /// and a second one would delay all others.
+    pub fn is_repeat_due(&self, context: &Context, read: &Read, member: Member) -> bool {
+        let factor = 2u32.saturating_pow(read.repeat_count).min(MAX_LOSS_FACTOR);
+        let start_time = self.get_wait_start(read.token, member, read.sent_at);
+        context.get_elapsed(start_time) >= get_loss_timeout(context) * factor
     }
 
     /// Returns when `read` is late.
@@ -87,7 +115,13 @@ impl Hedging {
         if confirmation.is_late(context.now) {
             delay = delay.min(confirmation.get_timeout());
         }
-        self.get_start_time(read) + delay
+        let (start_time, latency) = (self.get_start_time(read), get_latency(member));
+        // While both members have a backlog and this one works it off, a hedge would only add to it.
+        let is_congested = get_latency(alternative).get_mean() >= MIN_BACKLOG_LATENCY
+            && !latency.is_much_slower(&get_latency(alternative));
+        let replied_at = latency.get_replied_at().filter(|_| is_congested).unwrap_or_default();
+        let latest_start = start_time + get_loss_timeout(context) * 2;
+        replied_at.clamp(start_time, latest_start) + delay
     }
 
     /// Returns until when the late `read` waits for room among the hedges, at most, if it has to.
@@ -99,11 +133,16 @@ impl Hedging {
     ) -> Option<Duration> {
         let follower = replication.get_group().find_follower(*read.asked.last()?)?;
         let alternative = choose_reader(context, replication, &read.asked)?;
-        let requests = self.requests.iter().filter(|((_, member), _)| *member == alternative);
-        let hedged_blocks: u64 = requests.map(|(_, request)| request.hedged_blocks).sum();
-        let end = read.asked_at + get_loss_timeout(context);
-        (hedged_blocks >= MAX_HEDGED_BLOCKS && follower.is_reachable(context) && end > context.now)
-            .then_some(end)
+        let (mut hedged_blocks, mut end) = (0, Duration::MAX);
+        for (&(token, member), request) in &self.requests {
+            let lost_at =
+                self.get_wait_start(token, member, request.sent_at) + get_loss_timeout(context);
+            if member == alternative && request.hedged_blocks > 0 && lost_at > context.now {
+                hedged_blocks += request.hedged_blocks;
+                end = end.min(lost_at);
+            }
+        }
+        (hedged_blocks >= MAX_HEDGED_BLOCKS && follower.is_reachable(context)).then_some(end)
     }
 
     /// Asks `member` too.
@@ -113,14 +152,16 @@ impl Hedging {
             let request = Request { sent_at: self.get_start_time(read), hedged_blocks: 0 };
             self.requests.entry((read.token, late)).or_insert(request);
         }
-        let request =
-            Request { sent_at: context.now, hedged_blocks: read.count_data_blocks().max(1) };
-        self.requests.insert((read.token, member), request);
+        let hedged_blocks = read.count_data_blocks().max(MIN_HEDGE_BLOCKS);
+        self.requests.insert((read.token, member), Request { sent_at: context.now, hedged_blocks });
         context.counters.reads_hedged += 1;
         read.ask_member(context, member);
     }
 
     pub fn remove_lost_requests(&mut self, context: &Context) {
-        self.requests.retain(|_, it| context.get_elapsed(it.sent_at) < get_loss_timeout(context));
+        let is_recent =
+            |time| context.get_elapsed(time) < get_loss_timeout(context) * MAX_LOSS_FACTOR;
+        self.requests.retain(|_, request| is_recent(request.sent_at));
+        self.late_replies.retain(|_, (_, replied_at)| is_recent(*replied_at));
     }
 }

@@ -51,6 +51,9 @@ pub(super) struct Read {
     pub asked: SmallVec<[Member; 1]>,
     pub started_at: Duration,
     pub asked_at: Duration,
+    /// When a reachable member without a reply was last sent the query, and how often as a repeat.
+    pub sent_at: Duration,
+    pub repeat_count: u32,
     replies: Vec<MemberReply>,
     pub changes: Option<Box<ChangeList>>,
     retained_asked_at: Option<Duration>,
@@ -82,6 +85,8 @@ impl Read {
             asked: SmallVec::new(),
             started_at: context.now,
             asked_at: context.now,
+            sent_at: context.now,
+            repeat_count: 0,
             replies: Vec::new(),
             changes: None,
             retained_asked_at: None,
@@ -98,6 +103,19 @@ impl Read {
         if self.query.is_block_read() { blocks.end - blocks.start } else { 0 }
     }
 
+    /// Whether the replies count under `config` too. Most configs differ only in their clients.
+    pub fn is_valid_under(&self, config: &VolumeConfig) -> bool {
+        let old = &self.config;
+        (&old.voters, &old.next_voters, &old.learners, &old.retained, &old.snapshots)
+            == (
+                &config.voters,
+                &config.next_voters,
+                &config.learners,
+                &config.retained,
+                &config.snapshots,
+            )
+    }
+
     pub fn has_reply(&self, member: Member) -> bool {
         self.replies.iter().any(|reply| reply.member == member)
             || self.changes.as_ref().is_some_and(|changes| changes.has_reply(member))
@@ -112,6 +130,7 @@ impl Read {
     pub fn ask_member(&mut self, context: &mut Context, member: Member) {
         if !self.asked.contains(&member) {
             self.asked.push(member);
+            self.sent_at = context.now;
         }
         self.asked_at = context.now;
         self.send_query(context, member);

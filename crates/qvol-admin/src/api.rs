@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Extension, Json, Router,
     extract::{FromRequest, FromRequestParts, MatchedPath, Path, Query, Request, State},
-    http::{Method, header::CONTENT_TYPE, request::Parts},
+    http::{HeaderMap, Method, header::CONTENT_TYPE, request::Parts},
     middleware::{Next, from_fn_with_state},
     response::{IntoResponse, Response},
     routing::get,
@@ -35,6 +35,8 @@ const VOLUME_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// In the reply to `GET /v1/node`. Release 0.1.0 does not send it.
 pub(crate) const WIRE_VERSION_HEADER: &str = "qvol-wire-version";
+/// In a `GET /v1/node` of a client that takes the first of several nodes to answer.
+pub(crate) const CHECK_PEERS_HEADER: &str = "qvol-check-peers";
 
 pub(crate) type Shared = State<Arc<Service>>;
 pub(crate) type JsonResult<T> = ApiResult<Json<T>>;
@@ -331,12 +333,17 @@ async fn get_latency(State(service): Shared, scope: Scope) -> Json<Vec<LatencySa
 }
 
 /// This node's name. It answers only if the node's event loop does, and its certificate is not revoked.
+///
+/// With the header `qvol-check-peers`, a node that is cut off from the other hosts answers 0.5 s late.
 #[utoipa::path(get, path = "/v1/node", responses((status = OK, description = "Success", body = String, content_type = "application/json")))]
-async fn get_node(State(service): Shared) -> ApiResult<impl IntoResponse> {
+async fn get_node(State(service): Shared, headers: HeaderMap) -> ApiResult<impl IntoResponse> {
     let catalog = service.cluster.get_catalog().await?;
     // The client then asks another node. This one is cut off, and reports all hosts as down.
     if let Some(reason) = service.credentials.find_own_revocation(&catalog.policy) {
         return Err(ApiError::unavailable(reason));
+    }
+    if headers.contains_key(CHECK_PEERS_HEADER) {
+        crate::peer_check::wait_for_peers(&service.cluster, &catalog).await;
     }
     let node = service.cluster.node.get_node_id();
     let name = catalog.hosts.get(&node).map_or_else(|| node.to_string(), |host| host.name.clone());

@@ -1,16 +1,17 @@
-//! A blocking client of the admin API. Each request goes to the first node that proves to be alive.
+//! A blocking client of the admin API. Each request goes to the first node that proves to be alive,
+//! which a node that is cut off from the other hosts does late.
 
 use std::{
     error::Error,
     io,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
 
-use axum::http::{Method, Request, Response, header};
+use axum::http::{Method, Request, Response, header, request};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use http_body_util::{BodyExt, Full};
@@ -27,7 +28,11 @@ use tokio::{
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::{api::WIRE_VERSION_HEADER, commands::CommandTarget, *};
+use crate::{
+    api::{CHECK_PEERS_HEADER, WIRE_VERSION_HEADER},
+    commands::CommandTarget,
+    *,
+};
 
 /// The number of addresses being tried doubles after each such interval without an answer, or once all have failed.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(80);
@@ -54,6 +59,8 @@ pub struct Client {
     addresses: Vec<String>,
     /// The index of the address that answered last.
     preferred_index: AtomicUsize,
+    /// That node was the first to answer a check of its peers, and no request has been unavailable since.
+    is_preference_checked: AtomicBool,
     connector: TlsConnector,
 }
 
@@ -65,6 +72,7 @@ impl Client {
             runtime: Some(tokio::runtime::Builder::new_current_thread().enable_all().build()?),
             addresses,
             preferred_index: AtomicUsize::new(0),
+            is_preference_checked: AtomicBool::new(false),
             connector: tls_config.into(),
         })
     }
@@ -147,10 +155,6 @@ impl Client {
 
     /// Returns the export name of the next guest.
     pub fn hand_over_volume(&self, selector: &VolumeSelector) -> ApiResult<GuestExport> {
-        // The guest's host is often cut off from its peers, and may be the node that answers first.
-        if self.get_version(selector).is_ok_and(|read| read.version.is_none()) {
-            self.preferred_index.fetch_add(1, Ordering::Relaxed);
-        }
         self.block_on(writer_commands::hand_over_volume(self, selector))
     }
 
@@ -461,17 +465,20 @@ impl Client {
         loop {
             let (address, mut connection) = self.connect_to_any().await?;
             let exchange = async {
-                decode_response(
-                    send_request(&mut connection, method.clone(), path, body.clone()).await?,
-                )
-                .await
+                let request = Request::builder().method(method.clone()).uri(path);
+                decode_response(send_request(&mut connection, request, body.clone()).await?).await
             };
             let outcome = tokio::select! {
                 outcome = limit_time(time_limit, exchange) => outcome,
                 error = self.wait_for_silence(address) => Err(error),
             };
             match outcome {
-                Ok(result) => return result,
+                Ok(result) => {
+                    if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable) {
+                        self.is_preference_checked.store(false, Ordering::Relaxed);
+                    }
+                    return result;
+                }
                 Err(_) if can_retry => can_retry = false,
                 Err(error) => {
                     let error = ApiError::unavailable(format!(
@@ -487,10 +494,12 @@ impl Client {
     async fn connect_to_any(&self) -> ApiResult<(&str, Connection)> {
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         let count = self.addresses.len();
-        let mut unstarted =
-            (0..count).map(|rank| (first_index + rank) % count).map(|index| async move {
-                (index, limit_time(CONNECT_TIMEOUT, self.connect(&self.addresses[index])).await)
-            });
+        let is_checked = self.is_preference_checked.load(Ordering::Relaxed) || count == 1;
+        let mut unstarted = (0..count).map(|rank| async move {
+            let index = (first_index + rank) % count;
+            let connection = self.connect(&self.addresses[index], rank > 0 || !is_checked);
+            (index, limit_time(CONNECT_TIMEOUT, connection).await)
+        });
         let (mut attempts, mut failures) = (FuturesUnordered::new(), Vec::new());
         let mut next_start_time = Instant::now();
         while failures.len() < count {
@@ -506,6 +515,7 @@ impl Client {
             match result {
                 Ok(connection) => {
                     self.preferred_index.store(index, Ordering::Relaxed);
+                    self.is_preference_checked.store(true, Ordering::Relaxed);
                     return Ok((&self.addresses[index], connection));
                 }
                 Err(error) => failures.push((index, error)),
@@ -546,11 +556,15 @@ impl Client {
     }
 
     /// The kernel accepts connections for a paused process, so only an answer proves a node alive.
-    async fn connect(&self, address: &str) -> TransportResult<Connection> {
+    async fn connect(&self, address: &str, checks_peers: bool) -> TransportResult<Connection> {
         let stream = self.open_stream(address).await?;
         let (mut connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(driver);
-        let response = send_request(&mut connection, Method::GET, "/v1/node", Bytes::new()).await?;
+        let mut request = Request::get("/v1/node");
+        if checks_peers {
+            request = request.header(CHECK_PEERS_HEADER, "true");
+        }
+        let response = send_request(&mut connection, request, Bytes::new()).await?;
         let header = response.headers().get(WIRE_VERSION_HEADER);
         let version: Option<u8> = header.and_then(|value| value.to_str().ok()?.parse().ok());
         decode_response::<String>(response).await??;
@@ -612,13 +626,10 @@ async fn limit_time<T>(
 
 async fn send_request(
     connection: &mut Connection,
-    method: Method,
-    path: &str,
+    request: request::Builder,
     body: Bytes,
 ) -> TransportResult<Response<Incoming>> {
-    let request = Request::builder()
-        .method(method)
-        .uri(path)
+    let request = request
         .header(header::HOST, "qvol")
         .header(header::CONTENT_TYPE, "application/json")
         .body(Full::new(body))?;

@@ -32,6 +32,7 @@ mod name_mask;
 mod names;
 mod page;
 mod paths;
+mod peer_check;
 mod policy;
 mod problem_groups;
 mod quota;

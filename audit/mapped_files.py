@@ -9,6 +9,7 @@ import mmap
 import os
 import struct
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -100,35 +101,43 @@ def read_checkpoint(path: Path) -> tuple[int, bytes]:
     return read_varint(io.BytesIO(metadata[FRAME_PREFIX.size :])), metadata
 
 
-def seek_layout(metadata: bytes) -> io.BytesIO:
-    """The layout is a tag, its length, and bytes that end with the JSON of its extensions."""
-    if (start := metadata.rfind(b'{"features"')) >= 0:
-        text = metadata[start:].decode(errors="replace")
-        end = start + json.JSONDecoder().raw_decode(text)[1]
-        stream = io.BytesIO(metadata)
-        while (start := metadata.rfind(LAYOUT_TAG, 0, start)) >= 0:
-            stream.seek(start + 1)
-            if read_varint(stream) == end - stream.tell():
-                return stream
-    raise MapError("the checkpoint has no layout")
+def list_layout_candidates(metadata: bytes) -> Iterator[bytes]:
+    """The layout is a tag, its length, and bytes that end with the JSON of its extensions.
+
+    Random bytes, such as a replica's id, can look like that tag and length. The longest comes first.
+    """
+    if (json_start := metadata.rfind(b'{"features"')) < 0:
+        return
+    text = metadata[json_start:].decode(errors="replace")
+    end = json_start + json.JSONDecoder().raw_decode(text)[1]
+    stream, start = io.BytesIO(metadata), -1
+    while (start := metadata.find(LAYOUT_TAG, start + 1, json_start)) >= 0:
+        stream.seek(start + 1)
+        if read_varint(stream) == end - stream.tell():
+            yield metadata[stream.tell() : json_start]
+
+
+def decode_root(stream: io.BytesIO) -> Pointer:
+    replica, level = struct.unpack("<QB", stream.read(9))
+    first_block, _, has_page = (read_varint(stream) for _ in range(3))
+    address, number = None, 0
+    if has_page:
+        address, _, number = (read_varint(stream) for _ in range(3))
+    _, count, is_corrupt = (read_varint(stream) for _ in range(3))
+    if max(has_page, is_corrupt) > 1:
+        raise struct.error(f"has_page={has_page} or is_corrupt={is_corrupt} is no bool")
+    address = address and address & ADDRESS_MASK
+    return Pointer(replica, level, first_block, address, number, count, is_corrupt > 0)
 
 
 def read_roots(data_directory: Path) -> list[Pointer]:
     """Returns one for each replica that was ever written."""
     paths = (data_directory / MAPPED_DIRECTORY / f"checkpoint-{it}" for it in range(2))
-    stream, roots = seek_layout(max(map(read_checkpoint, paths))[1]), []
-    for _ in range(read_varint(stream)):
-        replica, level = struct.unpack("<QB", stream.read(9))
-        first_block, _, has_page = (read_varint(stream) for _ in range(3))
-        address, number = None, 0
-        if has_page:
-            address, _, number = (read_varint(stream) for _ in range(3))
-        _, count, is_corrupt = (read_varint(stream) for _ in range(3))
-        address = address and address & ADDRESS_MASK
-        roots.append(
-            Pointer(replica, level, first_block, address, number, count, is_corrupt > 0)
-        )
-    return roots
+    for layout in list_layout_candidates(max(map(read_checkpoint, paths))[1]):
+        stream = io.BytesIO(layout)
+        with suppress(struct.error):
+            return [decode_root(stream) for _ in range(read_varint(stream))]
+    raise MapError("the checkpoint has no layout")
 
 
 def walk_tree(data_directory: Path, pointer: Pointer) -> Iterator[Pointer | Run]:

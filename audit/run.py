@@ -223,6 +223,14 @@ def list_leaks(nemesis: Nemesis, samples: list[Sample]) -> list[str]:
     ]
 
 
+def describe_cluster(cluster: Cluster) -> str:
+    """Returns what the cluster reports of its volumes, which ends with its processes."""
+    try:
+        return cluster.run_command("volume", "list", "--json")
+    except CommandError as error:
+        return str(error)
+
+
 def main() -> None:
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
@@ -258,7 +266,9 @@ def main() -> None:
         recorder.finish()
         samples = read_samples(resources_path)
         leaks = list_leaks(nemesis, samples) if arguments.soak else []
-    except CommandError:
+    except CommandError as error:
+        nemesis.log_note(f"ABORTED: {error}; the record and logs are in {directory}")
+        (directory / "volumes.json").write_text(describe_cluster(cluster))
         # The record often shows the cause.
         recorder.close()
         check_record(record_path)

@@ -1,6 +1,6 @@
 //! Planned restarts under clients that cannot reconnect.
 
-use std::{fs, os::unix::fs::PermissionsExt, process::Command};
+use std::{fs, os::unix::fs::PermissionsExt, process::Command, time::Duration};
 
 use qvol_nbd::wire::*;
 
@@ -52,7 +52,7 @@ fn fio_verifies_its_writes_across_restarts_of_nodes_and_frontends() {
     uris.iter().for_each(|(name, _)| cluster.create_volume(name, "64MiB", &[]));
     let options = "--name=verify --ioengine=nbd --rw=randwrite --bsrange=512-128k --iodepth=16 \
         --size=16M --verify=crc32c --verify_fatal=1 --verify_backlog=64 --verify_state_save=0 \
-        --time_based --runtime=8";
+        --time_based --runtime=8 --output-format=json";
     let mut jobs = Vec::new();
     for (name, uri) in uris.into_iter().chain([("disk", cluster.get_uri("node1", "disk"))]) {
         let mut fio = Command::new("fio");
@@ -65,7 +65,18 @@ fn fio_verifies_its_writes_across_restarts_of_nodes_and_frontends() {
         cluster.run(&["reload", "--force", &attach.process.get_pid().to_string()]);
         cluster.control_nodes("restart", &["node1"]);
     }
-    jobs.iter_mut().for_each(|job| assert_contains(&job.wait_for_success(), "READ: bw="));
+    for job in &mut jobs {
+        let output = job.wait_for_success();
+        let report = &output[output.find('{').unwrap()..];
+        let report: serde_json::Value = serde_json::from_str(report).unwrap();
+        let get_value = |path: &str| report["jobs"][0].pointer(path).unwrap().as_u64().unwrap();
+        let (read_count, write_count) =
+            (get_value("/read/total_ios"), get_value("/write/total_ios"));
+        let longest_write = Duration::from_nanos(get_value("/write/lat_ns/max"));
+        // At the end, fio leaves up to `verify_backlog` plus `iodepth` writes unverified.
+        assert!(read_count >= 64 && read_count + 80 >= write_count, "{output}");
+        assert!(longest_write < Duration::from_secs(4), "{output}");
+    }
 }
 
 #[test]

@@ -6,10 +6,12 @@ import collections
 import os
 import sys
 import time
+from collections.abc import Iterator
 
-from runner.costs import read_costs, write_costs
+from runner.costs import Cost, read_costs, write_costs
 from runner.jobs import (
     TARGET,
+    Job,
     Kind,
     list_regression_jobs,
     list_rust_jobs,
@@ -20,7 +22,9 @@ from runner.pool import Pool, Result
 # The exit codes of a regression case that has shown its bug, and that has missed its fault's window.
 EXIT_BUG, EXIT_SKIPPED = 70, 77
 MEMORY_BYTES_PER_CORE = 3 << 30
-FAILURE_LINE_COUNT = 40
+FAILURE_LINE_COUNT = 80
+# A case that misses its fault's window this often has tested nothing, and fails.
+MAX_ATTEMPT_COUNT = 5
 
 
 def get_outcome(result: Result) -> str:
@@ -53,6 +57,24 @@ def list_usable_cores() -> list[int]:
     return sorted(os.sched_getaffinity(0))[:core_limit]
 
 
+def run_until_decided(
+    jobs: list[Job], costs: dict[str, Cost]
+) -> Iterator[tuple[Result, str]]:
+    """Yields each job's outcome. Skipped cases run again after all others, on idle cores."""
+    for attempt_number in range(1, MAX_ATTEMPT_COUNT + 1):
+        pool, jobs = Pool(jobs, costs, list_usable_cores()), []
+        for result in pool.run_jobs(TARGET / "test-logs"):
+            if (outcome := get_outcome(result)) != "skipped":
+                yield result, outcome
+            elif attempt_number == MAX_ATTEMPT_COUNT:
+                yield result, "FAILED"
+            else:
+                print(f"missed its fault: {result.job.name}", flush=True)
+                jobs.append(result.job)
+        if not jobs:
+            return
+
+
 def main() -> None:
     options = parse_arguments()
     all_jobs = [*list_regression_jobs(), *list_tool_jobs()]
@@ -79,8 +101,8 @@ def main() -> None:
     costs, start_time = read_costs(), time.monotonic()
     names: dict[str, list[str]] = collections.defaultdict(list)
     end_times = {}
-    for result in Pool(jobs, costs, list_usable_cores()).run_jobs(TARGET / "test-logs"):
-        outcome, name = get_outcome(result), result.job.name
+    for result, outcome in run_until_decided(jobs, costs):
+        name = result.job.name
         names[outcome].append(name)
         costs[name] = result.cost
         end_times[result.job.kind.name.lower()] = round(time.monotonic() - start_time)
@@ -95,7 +117,7 @@ def main() -> None:
     print(f"The logs are in {TARGET / 'test-logs'}.")
     print(f"Seconds until the last test of each kind ended: {end_times}")
     print("Outcomes:", {outcome: len(it) for outcome, it in names.items()})
-    for outcome in ["not shown", "skipped", "FAILED"]:
+    for outcome in ["not shown", "FAILED"]:
         for name in sorted(names[outcome]):
             print(f"{outcome}: {name}")
     passed_count, failed_count = len(names["passed"]), len(names["FAILED"])

@@ -14,8 +14,8 @@ ROOT = Path(__file__).resolve().parents[2]
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 CARGO_TEST = ["cargo", "test", "--workspace", "--all-features", "--locked"]
 AUDIT_JOB_COUNT = 4
-# The commit that froze wire 5, as `scripts/test` builds it.
-FROZEN_WIRE_BINARY = TARGET / "releases/8e2931a8/qvol"
+# As `scripts/test` builds it.
+PREVIOUS_RELEASE_BINARY = TARGET / "releases/011c162/qvol"
 # These depend on no clock, so they can run on the CPU time that other jobs leave idle.
 DETERMINISTIC_TESTS = re.compile(
     r"qvol-(core|sim|nbd)/|qvol-catalog/agent/|qvol-storage/(?!storage/file(s|_systems)::)"
@@ -98,7 +98,7 @@ def list_tool_jobs() -> Iterator[Job]:
         str(index): [f"--jobs={AUDIT_JOB_COUNT}", f"--job-index={index}"]
         for index in range(AUDIT_JOB_COUNT)
     }
-    audit_options["upgrade"] = [f"--upgrade-from={FROZEN_WIRE_BINARY}"]
+    audit_options["upgrade"] = [f"--upgrade-from={PREVIOUS_RELEASE_BINARY}"]
     for name, options in audit_options.items():
         yield Job(
             f"audit/{name}",

@@ -23,7 +23,11 @@ BACKGROUND_VOLUMES = [f"background-{node}" for node in NODES]
 GROUP_IDS = {name: 61000 + index for index, name in enumerate(FRONTENDS)}
 # A small WAL wraps often, and a short delay lets faults start replacements.
 REPLACE_DELAY_SECONDS = 6
-SETTINGS = ["wal_size=16MiB", f"replace_delay={REPLACE_DELAY_SECONDS}s"]
+SETTINGS = [
+    "wal_size=16MiB",
+    f"replace_delay={REPLACE_DELAY_SECONDS}s",
+    'nbd_allowed_networks=["127.0.0.0/8"]',
+]
 
 
 class Cluster:
@@ -90,7 +94,7 @@ class Cluster:
         for volume in BACKGROUND_VOLUMES:
             self.create_volume(volume, "64MiB")
         uris = map(self.get_uri, NODES, BACKGROUND_VOLUMES)
-        options = f"--rate {rate} --read-percent 20 --reconnect fast --duration 24h"
+        options = f"--overwrite --rate {rate} --read-percent 20 --reconnect fast --duration 24h"
         with (self.directory / "logs" / "background.log").open("w") as log:
             self.background_process = subprocess.Popen(
                 [self.binary, "bench", *uris, *options.split()], stdout=log, stderr=log

@@ -38,7 +38,7 @@ nbd_allowed_networks = ["$network"]
 wal_size = "32MiB"
 SETTINGS
     export QVOL_CONFIG=$bundle/qvol.toml
-    qvol cert issue frontend audit --output-directory "$bundle/credentials/frontend"
+    qvol cert issue frontend audit --all-tenants --output-directory "$bundle/credentials/frontend"
     for host in "$@"; do
         qvol invite "$host" >"$bundle/$host.invitation"
     done
@@ -54,7 +54,7 @@ run_node() {
     if [[ ! -e $directory/qvol.toml ]]; then
         qvol join --dir "$directory" <"$bundle/$host.invitation"
     fi
-    exec qvol --config "$directory/qvol.toml" node
+    exec qvol --config "$directory/qvol.toml" node --require-pin false
 }
 
 wipe_disk() {
@@ -90,7 +90,7 @@ move_replicas() {
 # Short runs, because one that has timed out in a long fault would end the load.
 run_background_load() {
     while sleep 0.1; do
-        qvol bench "$@" --rate 3000 --reconnect fast --duration 10s --timeout 5s --no-read-back || true
+        qvol bench --overwrite "$@" --rate 3000 --reconnect fast --duration 10s --timeout 5s --no-read-back || true
     done
 }
 

@@ -118,7 +118,7 @@ run_bench() {
     for ((index = 1; index <= VOLUMES_PER_HOST; index++)); do
         uris+=("nbd+unix:///vm-$((host_index * VOLUMES_PER_HOST + index))?socket=$directory/nbd.sock")
     done
-    qvol bench "${uris[@]}" --span 32MiB --threads 1 --reconnect "${reconnect:-fast}" --json "$@" \
+    qvol bench --overwrite "${uris[@]}" --span 32MiB --threads 1 --reconnect "${reconnect:-fast}" --json "$@" \
         >"$results/$label.json" || log_event "$label failed"
 }
 

@@ -41,7 +41,7 @@ class Cluster:
 
     def run_bench(self, *options: object) -> Report:
         """Raise BenchmarkError on a failed request or wrong data."""
-        report: Report = self.get_report("bench", *options)
+        report: Report = self.get_report("bench", "--overwrite", *options)
         return report
 
     def is_healthy(self) -> bool:

@@ -133,7 +133,9 @@ class Storm:
 
     def kill_everything(self) -> None:
         """Kill the store, then every node with writes in flight."""
-        command = self.cluster.build_command("bench", *self.build_load_options(3600))
+        command = self.cluster.build_command(
+            "bench", "--overwrite", *self.build_load_options(3600)
+        )
         self.cluster.run("dev", "store", "kill")
         log_path = self.cluster.directory / "interrupted.log"
         with (

@@ -57,7 +57,7 @@ pub struct CloneRequest {
     pub nodes: Vec<String>,
     /// One more of `nodes`, unless it is down, draining or full.
     pub near: Option<String>,
-    /// The tenant that owns the volumes. A tenant's certificate implies its own. By default, the snapshot's.
+    /// The tenant that owns the volumes. A tenant's certificate implies its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<String>,
 }
@@ -254,10 +254,7 @@ async fn clone_snapshot(
     Body(request): Body<CloneRequest>,
 ) -> JsonResult<CloneReport> {
     let source = service.resolve_visible_image(scope, &volume, &snapshot).await?;
-    let policy = service.cluster.get_catalog().await?.policy;
-    let is_deleted = |id: &_| policy.tenants.get(id).is_some_and(|tenant| tenant.is_deleted);
     let tenant = service.select_tenant(scope, request.tenant.as_deref()).await?;
-    let tenant = tenant.or(source.origin.tenant.filter(|id| !is_deleted(id)));
     let image_bytes = source.origin.size_bytes;
     let size_bytes = request.size_bytes.unwrap_or(image_bytes);
     if size_bytes < image_bytes {

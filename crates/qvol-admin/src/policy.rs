@@ -112,7 +112,7 @@ pub async fn revoke_certificate(
     if serial == *caller.0 {
         return Err(ApiError::refused(format!(
             "{serial} is this request's own certificate, and may be the last of an admin: issue \
-             another with `qvol cert issue admin`, and revoke it with that one"
+             another with `qvol cert issue admin --all-tenants`, and revoke it with that one"
         )));
     }
     service.execute_intent(Operation::RevokeCertificate(serial)).await

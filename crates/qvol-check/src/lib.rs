@@ -26,6 +26,14 @@ fn parse_size(text: &str) -> Result<u64, String> {
     text.parse().map(|bytesize::ByteSize(bytes)| bytes)
 }
 
+fn require_overwrite(may_overwrite: bool) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        may_overwrite,
+        "this run would destroy the data of the volumes; pass --overwrite if they are scratch volumes"
+    );
+    Ok(())
+}
+
 fn parse_skew(text: &str) -> Result<f64, &'static str> {
     let skew = text.parse().ok().filter(|skew| (0.0..=4.0).contains(skew));
     skew.ok_or("expected a zipf exponent from 0 to 4")

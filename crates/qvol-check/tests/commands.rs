@@ -25,7 +25,8 @@ struct Cli<T: clap::Args> {
 }
 
 fn parse_args<T: clap::Args>(arguments: &str) -> Result<T> {
-    let words = ["qvol", "--duration=1s"].into_iter().chain(arguments.split_whitespace());
+    let words =
+        ["qvol", "--duration=1s", "--overwrite"].into_iter().chain(arguments.split_whitespace());
     Ok(Cli::try_parse_from(words)?.args)
 }
 
@@ -226,11 +227,31 @@ fn bad_input_is_refused_before_any_write() {
 }
 
 #[test]
+fn nothing_is_written_without_the_overwrite_option() {
+    let server = Server::start(Fault::None);
+    let uri = server.get_uri();
+    let words = ["qvol", &uri, "--duration=100ms"];
+    let run_bench = |options: &[&str]| {
+        Cli::<BenchArgs>::parse_from([&words, options].concat()).args.create_report().map(drop)
+    };
+    for result in [
+        run_bench(&[]),
+        run_bench(&["--read-percent=99"]),
+        run_bench(&["--read-percent=100", "--prefill"]),
+        Cli::<CheckArgs>::parse_from(words).args.run(),
+    ] {
+        assert!(result.unwrap_err().to_string().contains("--overwrite"));
+    }
+    run_bench(&["--read-percent=100"]).unwrap();
+    assert_eq!(server.lock_state().write_count, 0);
+}
+
+#[test]
 fn stop_file_ends_the_load_before_its_duration() {
     let nbdkit = Nbdkit::start();
     let stop_file = tempfile::NamedTempFile::new().unwrap();
     let stop_path = stop_file.path().to_str().unwrap();
-    let words = ["qvol", &nbdkit.uri, "--duration=1h", "--stop-file", stop_path];
+    let words = ["qvol", &nbdkit.uri, "--overwrite", "--duration=1h", "--stop-file", stop_path];
     let report = Cli::<BenchArgs>::parse_from(words).args.create_report().unwrap();
     assert!(report.passed && report.duration_s < 3600.0, "{report}");
 }

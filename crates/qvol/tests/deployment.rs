@@ -127,7 +127,10 @@ impl Deployment {
     }
 
     fn issue_client_certificate(&self, name: &str) {
-        self.run("admin", &["cert", "issue", "nbd-client", name, "--output-directory", name]);
+        self.run(
+            "admin",
+            &["cert", "issue", "--all-tenants", "nbd-client", name, "--output-directory", name],
+        );
     }
 }
 

@@ -25,7 +25,8 @@ fn limits_hold_and_are_reported_without_the_store_and_across_a_failover() {
     let attach = cluster.start_attach("attach", &[]);
     let run_bench = |options: &str| {
         let uri = attach.get_uri("vm");
-        let arguments = ["bench", &uri, "--duration", "3s", "--no-read-back"].into_iter();
+        let arguments =
+            ["bench", &uri, "--overwrite", "--duration", "3s", "--no-read-back"].into_iter();
         cluster.run_json(&Vec::from_iter(arguments.chain(options.split(' '))))
     };
     cluster.run_dev(&["store", "kill"]);

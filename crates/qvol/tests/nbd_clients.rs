@@ -223,7 +223,15 @@ fn tcp_outside_the_allowed_networks_needs_a_client_certificate() {
 
     let directory = cluster.get_directory().join("nbd-client");
     let directory_name = directory.to_str().unwrap();
-    cluster.run(&["cert", "issue", "nbd-client", "vm", "--output-directory", directory_name]);
+    cluster.run(&[
+        "cert",
+        "issue",
+        "--all-tenants",
+        "nbd-client",
+        "vm",
+        "--output-directory",
+        directory_name,
+    ]);
     let tls_uri =
         format!("{}?tls-certificates={directory_name}", plain_uri.replace("nbd:", "nbds:"));
     let address = cluster.get_node("node1").nbd_address;

@@ -20,7 +20,9 @@ use rustix::process::Signal;
 fn build_node_command(cluster: &TestCluster, node: &str, setup: &str) -> Command {
     let mut command = Command::new("sh");
     command.args(["-c", &format!("{setup}\nexec \"$0\" \"$@\""), env!("CARGO_BIN_EXE_qvol")]);
-    command.args(["node", "--credentials"]).arg(cluster.get_node(node).credentials_dir);
+    command
+        .args(["node", "--require-pin=false", "--credentials"])
+        .arg(cluster.get_node(node).credentials_dir);
     command.arg("--config").arg(cluster.get_config_path());
     command
 }

@@ -10,7 +10,10 @@ from .processes import run_command
 
 
 class DevCluster(Cluster):
-    """With `disk`, each of `disk_nodes` (default: all) has a LoopDisk of these options."""
+    """With `disk`, each of `disk_nodes` (default: all) has a LoopDisk of these options.
+
+    A setting of None keeps the default of `qvol dev up`.
+    """
 
     def __init__(
         self,
@@ -22,7 +25,9 @@ class DevCluster(Cluster):
         disk_nodes=None,
     ):
         super().__init__(program)
-        settings = {**DEFAULT_SETTINGS, **(settings or {})}
+        plain_tcp = {"nbd_allowed_networks": ["127.0.0.0/8"]}
+        settings = {**DEFAULT_SETTINGS, **plain_tcp, **(settings or {})}
+        settings = {key: it for key, it in settings.items() if it is not None}
         names = disk_nodes or [f"node{index + 1}" for index in range(node_count)]
         self.disks = {name: LoopDisk(**disk) for name in names if disk}
         for name, loop_disk in self.disks.items():

@@ -24,21 +24,21 @@ use self::{
 };
 use crate::{
     client::{MAX_REQUEST_BYTES, Reconnect, raise_open_file_limit},
-    parse_size, parse_skew,
+    parse_size, parse_skew, require_overwrite,
     uri::UriArgs,
 };
 
-/// Measure throughput, latency and stalls. OVERWRITES DATA on the volumes
+/// Measure throughput, latency and stalls
 ///
 /// Every write carries new data. Reads of written blocks are verified, and every written block is
 /// read back at the end. No FLUSH or FUA is sent: qvol acknowledges only durable writes.
-///
-/// WARNING: this destroys the data of every volume given, except with --verify, or with
-/// --read-percent 100 and no --prefill. Use scratch volumes.
 #[derive(Clone, Debug, clap::Args)]
 pub struct BenchArgs {
     #[command(flatten)]
     uris: UriArgs,
+    /// Destroy the volumes' data. Required, except with --verify, or --read-percent 100 and no --prefill
+    #[arg(long)]
+    overwrite: bool,
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// End the load before --duration once this file exists
@@ -142,6 +142,9 @@ impl BenchArgs {
         }
         ensure!(!uris.is_empty(), "no volume is given; pass NBD URIs or --uri-file");
         check_block_size(self.block_size)?;
+        if self.prefill || self.read_percent < 100 {
+            require_overwrite(self.overwrite)?;
+        }
         let run = Run::new(Layout { offset: self.offset, block_size: self.block_size }, uris);
         let Some(path) = &self.save else {
             return self.run_stages(&run, run.create_models(), None);

@@ -23,16 +23,17 @@ use crate::{
     uri::UriArgs,
 };
 
-/// Check linearizability under load. OVERWRITES DATA on the volumes
+/// Check linearizability under load
 ///
 /// Records what several connections to each volume send and receive, reads every block back, and
 /// checks that record for linearizability, lost writes and torn blocks. Inject faults while it runs.
-///
-/// WARNING: this destroys the data at the start of every volume given. Use scratch volumes.
 #[derive(Clone, Debug, clap::Args)]
 pub struct CheckArgs {
     #[command(flatten)]
     uris: UriArgs,
+    /// Destroy the data at the start of each volume. Required, except with --load
+    #[arg(long)]
+    overwrite: bool,
     /// Also read through this URI, such as another node's. Its export name selects the volume
     #[arg(long = "reader", value_name = "URI")]
     readers: Vec<NbdUri>,
@@ -151,6 +152,7 @@ impl CheckArgs {
     }
 
     fn record_history(&self) -> Result<(History, LoadReport)> {
+        crate::require_overwrite(self.overwrite)?;
         raise_open_file_limit()?;
         let uris = self.uris.load_uris()?;
         let endpoints = self.list_endpoints(&uris)?;

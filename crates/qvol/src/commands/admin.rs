@@ -31,7 +31,7 @@ impl Output {
         super::print_text(text)
     }
 
-    /// Tells a person what the command is doing. With `--json`, standard error holds only an error.
+    /// Tells a person what the command is doing. `--json` omits it, unlike [`print_warning`].
     pub fn print_notice(self, text: impl std::fmt::Display) {
         if !self.json {
             eprintln!("{text}");
@@ -53,6 +53,10 @@ impl Output {
             .collect();
         bail!("failed on {}; repeat the command when that is resolved", join_names(&failures))
     }
+}
+
+pub fn print_warning(text: impl std::fmt::Display) {
+    eprintln!("warning: {text}");
 }
 
 pub fn format_size(bytes: u64) -> String {

@@ -7,7 +7,7 @@ use qvol_admin::ApiError;
 use qvol_transport::credentials::{Role, find_revocation, parse_serial};
 
 use super::{
-    admin::{Output, format_table},
+    admin::{Output, format_table, print_warning},
     print_text,
     rotation::{RotationArgs, open_client_authority},
 };
@@ -26,9 +26,8 @@ pub enum CertCommand {
         /// Where to write the key, the certificate and the CA certificate
         #[arg(long, value_name = "DIR")]
         output_directory: PathBuf,
-        /// Confine the certificate to this tenant's volumes. Repeat it at each renewal
-        #[arg(long, value_name = "NAME")]
-        tenant: Option<String>,
+        #[command(flatten)]
+        scope: ScopeArgs,
     },
     /// List the certificates that this machine's CA has issued since release 0.3.0
     List(Output),
@@ -42,6 +41,18 @@ pub enum CertCommand {
     },
     /// Replace the CA in three steps, each of which says what to do next
     RotateCa(RotationArgs),
+}
+
+/// Has no default, because a renewal must not widen a tenant's certificate.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct ScopeArgs {
+    /// Confine the certificate to this tenant's volumes
+    #[arg(long, value_name = "NAME")]
+    tenant: Option<String>,
+    /// Let the certificate cover every volume of the cluster
+    #[arg(long)]
+    all_tenants: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -59,7 +70,7 @@ pub enum ClientRole {
 impl CertCommand {
     pub fn run(self, config: &Config) -> anyhow::Result<()> {
         match self {
-            Self::Issue { role, name, output_directory, tenant } => {
+            Self::Issue { role, name, output_directory, scope: ScopeArgs { tenant, .. } } => {
                 let role = match role {
                     ClientRole::Admin => Role::Admin,
                     ClientRole::Monitor => Role::Monitor,
@@ -68,15 +79,16 @@ impl CertCommand {
                 };
                 let mut authority = open_client_authority(config)?;
                 authority.share_issued_list(&open_authority(config)?);
-                if let Some(tenant) = tenant {
-                    let id = connect_client(config)?.get_policy()?.find_tenant(&tenant);
+                if let Some(tenant) = &tenant {
+                    let id = connect_client(config)?.get_policy()?.find_tenant(tenant);
                     authority.set_tenant(Some(id.ok_or_else(|| {
                         ApiError::invalid(format!("no tenant {tenant:?}; see `qvol tenant list`"))
                     })?));
                 }
                 authority.issue(role, &name, &[], &output_directory)?;
+                let scope = tenant.map_or("all volumes".into(), |it| format!("the tenant {it}"));
                 print_text(format!(
-                    "Wrote the {role} certificate to {}.",
+                    "Wrote the {role} certificate for {scope} to {}.",
                     output_directory.display()
                 ))
             }
@@ -85,7 +97,7 @@ impl CertCommand {
                 connect_client(config)?.revoke_certificate(&serial)?;
                 let issued = open_authority(config).ok().and_then(|it| it.list_issued().ok());
                 if issued.is_some_and(|issued| issued.iter().all(|(_, other)| *other != serial)) {
-                    output.print_notice(format_args!(
+                    print_warning(format_args!(
                         "`qvol cert list` has no serial {serial}. Unless a release before 0.3.0 issued it, it is mistyped, and the intended certificate is still valid."
                     ));
                 }

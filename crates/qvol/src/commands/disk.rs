@@ -118,7 +118,7 @@ fn wait_for_drain(
         if std::mem::replace(&mut last_count, count) != count {
             notice_time = Some(Instant::now() + PROGRESS_TIMEOUT);
         } else if notice_time.take_if(|time| *time < Instant::now()).is_some() {
-            output.print_notice(
+            print_warning(
                 "No replica has left in a minute. `qvol status` lists the resyncs; without any, check \
                  that the volumes have a majority, and that another disk has space.",
             );

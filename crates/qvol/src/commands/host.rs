@@ -119,7 +119,7 @@ impl HostArgs {
             HostCommand::Remove { name } => {
                 client.remove_host(&name)?;
                 if config.seeds.contains(&config.get_node(&name).get_peer_address(&name)) {
-                    output.print_notice(format_args!(
+                    print_warning(format_args!(
                         "{name} is in `seeds`. Replace it there with another host, in the config of every machine."
                     ));
                 }

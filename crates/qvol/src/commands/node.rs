@@ -18,7 +18,7 @@ use crate::{
     runtime::{
         self, Supervisor,
         cache_directory::{load_machine_id, prepare_cache_directory},
-        disk::{self, Pinning},
+        disk,
         disks::DiskSet,
         listeners::{NbdListeners, bind_optional_tcp, bind_tcp},
         logging,
@@ -40,7 +40,7 @@ pub struct NodeArgs {
     /// Create and format an empty data directory, and do not pin it; for test clusters only
     #[arg(long)]
     format_if_empty: bool,
-    /// true: use a disk only once it is pinned; false: pin none [default: pin if permitted]
+    /// true: use a disk only once it is pinned; false: pin none [default: true]
     #[arg(long, env = "QVOL_REQUIRE_PIN", value_name = "BOOL")]
     require_pin: Option<bool>,
     #[command(flatten)]
@@ -75,11 +75,7 @@ impl NodeArgs {
         let nbd_listeners = NbdListeners::open(&host.nbd_socket)?;
         let nbd_address = host.nbd_listen.filter(|_| nbd_listeners.tcp.is_none());
         let mut disks = DiskSet::load(host, &identity, self.format_if_empty);
-        disks.pinning = match self.require_pin {
-            Some(true) => Pinning::Required,
-            None if !self.format_if_empty => Pinning::Attempted,
-            _ => Pinning::Disabled,
-        };
+        disks.is_pin_required = self.require_pin.unwrap_or(!self.format_if_empty);
         let role = qvol_core::Role::Host(describe_host(&identity, host, &disks));
         let cache_directory = prepare_cache_directory(host, &identity);
         let machine = load_machine_id(cache_directory.as_deref(), &host.nbd_socket);

@@ -154,8 +154,8 @@ impl SnapshotArgs {
                     return Err(ApiError::invalid("--from must name an earlier snapshot").into());
                 }
                 if snapshot.is_incomplete {
-                    output.print_notice(format_args!(
-                        "warning: {name} may lack writes since `qvol volume recover`"
+                    print_warning(format_args!(
+                        "{name} may lack writes since `qvol volume recover`"
                     ));
                 }
                 let endpoint = endpoint.find_endpoint(config, &client)?;

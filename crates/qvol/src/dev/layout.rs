@@ -67,7 +67,6 @@ pub fn build_config(
     Ok(toml! {
         seeds = seeds
         store = store
-        node = { nbd_allowed_networks = ["127.0.0.0/8"] }
         hosts = hosts
     })
 }

@@ -30,16 +30,6 @@ pub const CLUSTER_FILE: DiskFile = DiskFile { name: "cluster-id", record: Device
 /// `qvol pin --watch` normally takes under a second. After this time the disk is opened again.
 const PIN_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Whether a node pins a disk before it uses it.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Pinning {
-    Disabled,
-    /// It does if it has the privilege, and the file system has the attribute.
-    Attempted,
-    /// Otherwise the disk waits for `qvol pin`.
-    Required,
-}
-
 #[derive(Clone)]
 pub struct DataDirectory {
     /// From [`NodeConfig::for_disk`].
@@ -47,7 +37,8 @@ pub struct DataDirectory {
     pub identity: Identity,
     pub slot: Slot,
     pub may_format: bool,
-    pub pinning: Pinning,
+    /// The node pins the disk if it may, and otherwise waits for `qvol pin`.
+    pub is_pin_required: bool,
     /// Gets the error of each attempt that will be repeated.
     pub on_failure: Arc<dyn Fn(String) + Send + Sync>,
 }
@@ -113,15 +104,16 @@ impl DiskOpener for DataDirectory {
     fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError> {
         let engine = open_storage(&self.config, &self.identity, Some(self.slot), self.may_format)
             .map_err(|error| self.classify_error(error))?;
-        if self.pinning != Pinning::Disabled {
-            // `qvol status` reports a disk that stays unpinned.
+        if self.is_pin_required {
+            // Without the privilege, `qvol pin --watch` does it.
             _ = pin_files(&self.config.data_directory);
         }
-        if self.pinning == Pinning::Required && !wait_until_pinned(engine.get_disk()) {
+        if self.is_pin_required && !wait_until_pinned(engine.get_disk()) {
             let message = format!(
                 "{} is not pinned, so an `mv` could lose its writes; see `journalctl -u qvol-pin`, \
                  or run `qvol pin` as root. If its file system or container cannot set the immutable \
-                 attribute, add `Environment=QVOL_REQUIRE_PIN=false` with `systemctl edit qvol`",
+                 attribute, pass `--require-pin false`, or add `Environment=QVOL_REQUIRE_PIN=false` \
+                 with `systemctl edit qvol`",
                 self.config.data_directory.display()
             );
             (self.on_failure)(message.clone());

@@ -31,6 +31,14 @@ fn open_authority(cluster: &TestCluster) -> Authority {
 fn issue_certificate(cluster: &TestCluster, role: Role, name: &str) -> PathBuf {
     let directory = cluster.get_directory().join(name);
     let path = directory.to_str().unwrap();
-    cluster.run(&["cert", "issue", role.as_str(), name, "--output-directory", path]);
+    cluster.run(&[
+        "cert",
+        "issue",
+        "--all-tenants",
+        role.as_str(),
+        name,
+        "--output-directory",
+        path,
+    ]);
     directory
 }

@@ -384,7 +384,9 @@ fn a_tenant_clones_a_shared_image_and_nothing_else_of_its_volume() {
     cluster.run(&["image", "unshare", "secret/first"]);
     red.run_failing("volume clone secret/first second");
     cluster.run(&["volume", "clone", "secret/first", "second"]);
-    assert_eq!(cluster.show_volume("second")["tenant"], "blue");
+    assert!(cluster.show_volume("second")["tenant"].is_null());
+    cluster.run(&["volume", "clone", "secret/first", "third", "--tenant", "blue"]);
+    assert_eq!(cluster.show_volume("third")["tenant"], "blue");
     run_qemu_io(&cluster.get_uri("node1", "secret"), &["read -P 7 0 4k"]);
 }
 

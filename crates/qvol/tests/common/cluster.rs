@@ -103,8 +103,9 @@ impl TestCluster {
     #[track_caller]
     pub fn start_in(directory: TempDir, options: &[&str]) -> Self {
         let cluster = Self { directory, _permit: acquire_cluster_permit() };
-        // A small WAL starts quickly and wraps during a test. `options` can override it.
-        cluster.run_dev(&[&["up", "--set", "wal_size=32MiB"], options].concat());
+        // A small WAL starts quickly and wraps during a test. `options` can override both settings.
+        let settings = ["--set=wal_size=32MiB", r#"--set=nbd_allowed_networks=["127.0.0.0/8"]"#];
+        cluster.run_dev(&[&["up"], &settings[..], options].concat());
         cluster
     }
 

@@ -71,8 +71,15 @@ fn bench_replaces_a_silent_connection() {
     require_root();
     let (network, cluster) = start_cluster();
     let uri = cluster.get_tcp_uri("node1", "disk");
-    let arguments =
-        ["bench", &uri, "--reconnect=fast", "--duration=8s", "--rate=100", "--timeout=25s"];
+    let arguments = [
+        "bench",
+        &uri,
+        "--overwrite",
+        "--reconnect=fast",
+        "--duration=8s",
+        "--rate=100",
+        "--timeout=25s",
+    ];
     let mut bench = cluster.spawn("bench", &mut cluster.build_command(&arguments));
     wait_until("bench is the writer", || !cluster.show_volume("disk")["writer"].is_null());
     silence_connections(&network, &cluster.get_node("node1").nbd_address);

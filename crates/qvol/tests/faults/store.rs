@@ -46,8 +46,10 @@ fn check_and_bench_commands_pass_while_a_replica_restarts() {
     let bench = ["bench", &writer, "--read-percent=30", "--rate=2000", "--block-size=5000"];
     for arguments in [&check[..], &bench] {
         let stored_count = scenario.get_counter("node2", "entries_stored");
-        let mut process =
-            scenario.spawn(arguments[0], scenario.build_command(arguments).arg("--duration=5s"));
+        let mut process = scenario.spawn(
+            arguments[0],
+            scenario.build_command(arguments).args(["--overwrite", "--duration=5s"]),
+        );
         wait_until("the load has started", || {
             scenario.get_counter("node2", "entries_stored") > stored_count + 100
         });
@@ -63,7 +65,8 @@ fn acknowledged_writes_outlive_a_killed_bench_and_a_killed_cluster() {
     let scenario = Scenario::start(ScenarioOptions { node_count: 3, ..ScenarioOptions::default() });
     let log = scenario.get_directory().join("acknowledged");
     let (log_path, uri) = (log.to_str().unwrap(), scenario.get_uri("node1", VOLUME));
-    let arguments = ["bench", &uri, "--duration=60s", "--reconnect=fast", "--save", log_path];
+    let arguments =
+        ["bench", &uri, "--overwrite", "--duration=60s", "--reconnect=fast", "--save", log_path];
     let bench = scenario.spawn("bench", &mut scenario.build_command(&arguments));
     wait_until("10,000 writes are logged", || {
         log.metadata().is_ok_and(|metadata| metadata.len() > 320_000)

@@ -186,7 +186,15 @@ fn a_restart_keeps_the_largest_requests_and_unread_replies() {
 fn a_tls_client_reconnects_and_loses_no_write() {
     let (cluster, node) = start_cluster();
     let directory = cluster.get_directory().join("tls").display().to_string();
-    cluster.run(&["cert", "issue", "nbd-client", "vm", "--output-directory", &directory]);
+    cluster.run(&[
+        "cert",
+        "issue",
+        "nbd-client",
+        "vm",
+        "--all-tenants",
+        "--output-directory",
+        &directory,
+    ]);
     let (host, port) = node.nbd_address.split_once(':').unwrap();
     let mut command = Command::new("qemu-io");
     command.arg(format!("--object=tls-creds-x509,id=tls,endpoint=client,dir={directory}"));

@@ -141,7 +141,7 @@ def errors_have_kind_and_message():
 
 def issue_monitor_certificate(cluster, name):
     cluster.run_cli(
-        f"cert issue monitor {name} --output-directory {cluster.directory / name}"
+        f"cert issue monitor {name} --all-tenants --output-directory {cluster.directory / name}"
     )
     return cluster.directory / name
 

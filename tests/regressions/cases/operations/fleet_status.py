@@ -128,7 +128,9 @@ def attach_is_named_and_its_death_is_reported(role):
     cluster = DevCluster(8)
     cluster.create_volume(nodes=MEMBERS)
     credentials = cluster.directory / "issued"
-    cluster.run_cli(f"cert issue frontend hv --output-directory {credentials}")
+    cluster.run_cli(
+        f"cert issue frontend hv --all-tenants --output-directory {credentials}"
+    )
     if role == "host":
         credentials = cluster.nodes["node8"].arguments[-1]
     path, attach = cluster.start_frontend("attach", "--credentials", credentials)

@@ -144,7 +144,7 @@ def disk_hangs_under_light_load():
     cluster.create_volume()
     cluster.connect_at_controller().close()
     disk, reports = cluster.disks["node1"], []
-    command = f"bench --duration 12s --rate 2000 --span 16MiB --json {cluster.get_uri('node1')}"
+    command = f"bench --overwrite --duration 12s --rate 2000 --span 16MiB --json {cluster.get_uri('node1')}"
     load = threading.Thread(
         target=lambda: reports.append(json.loads(cluster.run_cli(command).stdout))
     )
@@ -171,7 +171,7 @@ def gateway_changes_threads(variant):
     cluster.connect_at_controller().close()
     pid, disk, reports = cluster.nodes["node1"].pid, cluster.disks["node1"], []
     options = "--duration 20s --rate 2000 --read-percent 30 --span 16MiB --json"
-    command = f"bench {options} {cluster.get_uri('node1')}"
+    command = f"bench --overwrite {options} {cluster.get_uri('node1')}"
     load = threading.Thread(
         target=lambda: reports.append(json.loads(cluster.run_cli(command).stdout))
     )

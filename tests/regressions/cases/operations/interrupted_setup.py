@@ -28,7 +28,7 @@ def repeated_prepare():
     for host in cluster.nodes:
         cluster.join_host(host)
     result = cluster.try_cli(
-        f"cert issue monitor prometheus --output-directory {cluster.directory}/monitor"
+        f"cert issue monitor prometheus --all-tenants --output-directory {cluster.directory}/monitor"
     )
     check_promise(
         is_prepared and result.returncode == 0,

@@ -20,7 +20,9 @@ def withdrawal_of_certificate(variant):
     directory = cluster.directory / "alice"
     if variant == "after_prepare":
         run_rotation_step(cluster, "prepare")
-    cluster.run_cli(f"cert issue admin alice --output-directory {directory}")
+    cluster.run_cli(
+        f"cert issue admin alice --all-tenants --output-directory {directory}"
+    )
 
     def is_accepted():
         shutil.copy(cluster.directory / "credentials/ca/ca-cert.pem", directory)

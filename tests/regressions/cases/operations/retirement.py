@@ -63,7 +63,9 @@ def revocation_closes_connections_and_outlives_a_restart_without_the_store():
     cluster.create_volume()
     for name in ["kept", "stolen"]:
         directory = cluster.directory / name
-        cluster.run_cli(f"cert issue nbd-client {name} --output-directory {directory}")
+        cluster.run_cli(
+            f"cert issue nbd-client {name} --all-tenants --output-directory {directory}"
+        )
     kept, stolen = (connect_with_tls(cluster, name) for name in ["kept", "stolen"])
     stolen.pread(4096, 0)
     serials = {it["name"]: it["serial"] for it in cluster.read_json("cert list")}
@@ -130,7 +132,9 @@ def disk_is_accepted_only_in_the_generation_that_formatted_it():
 def admin_is_revoked_only_by_another_and_loses_its_open_connection():
     cluster = Deployment(1)
     directory = cluster.directory / "other"
-    cluster.run_cli(f"cert issue admin other --output-directory {directory}")
+    cluster.run_cli(
+        f"cert issue admin other --all-tenants --output-directory {directory}"
+    )
     serials = {it["name"]: it["serial"] for it in cluster.read_json("cert list")}
     refusal = cluster.try_cli(f"cert revoke {serials['admin']}")
     check_promise("own certificate" in refusal.text, "an admin revoked itself")

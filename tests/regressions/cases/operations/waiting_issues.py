@@ -15,7 +15,8 @@ def issue_ends_after_last_prepare(variant):
     directory = cluster.directory / "alice"
     cluster.run_cli("cert rotate-ca prepare")
     issue = cluster.start_cli(
-        f"cert issue admin alice --output-directory {directory}", log_name="issue"
+        f"cert issue admin alice --all-tenants --output-directory {directory}",
+        log_name="issue",
     )
     require_condition(lambda: "Waiting" in read_log("issue"), 20, "a waiting issue")
     if variant == "repeated_prepare":

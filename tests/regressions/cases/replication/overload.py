@@ -95,7 +95,7 @@ def neighbours_with_highest_weight():
         cluster.create_volume(f"heavy{index}", size="64MiB")
         cluster.run_cli(f"volume set heavy{index} --weight 10000")
     delay_disks(cluster, 4000)
-    command = "bench --duration 50s --block-size 1MiB --sequential --depth 8 --threads 1 --no-read-back"
+    command = "bench --overwrite --duration 50s --block-size 1MiB --sequential --depth 8 --threads 1 --no-read-back"
     cluster.start_cli(
         command,
         *(cluster.get_uri("node1", f"heavy{index}") for index in range(4)),
@@ -127,7 +127,7 @@ def lowest_weight_on_saturated_link(variant):
     guest = cluster.connect_client("node1", "disk@guest")
     guest.write_block(0)
     bench = cluster.start_cli(
-        "bench --duration 70s --block-size 256KiB --depth 16 --threads 1 --no-read-back",
+        "bench --overwrite --duration 70s --block-size 256KiB --depth 16 --threads 1 --no-read-back",
         *(cluster.get_uri(hosts[it % len(hosts)], f"heavy{it}") for it in range(21)),
         log_name="bench",
     )

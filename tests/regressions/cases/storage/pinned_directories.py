@@ -166,6 +166,21 @@ def node_of_root_pins_its_disk():
 
 
 @register_case()
+def unprivileged_node_waits_for_pin():
+    cluster = DevCluster()
+    cluster.stop_nodes("node1")
+    del os.environ["QVOL_REQUIRE_PIN"]
+    node = cluster.nodes["node1"]
+    node.arguments.remove("--format-if-empty")
+    node.command_prefix = ("setpriv", "--bounding-set=-linux_immutable")
+    cluster.start_nodes("node1", wait=False)
+    is_refused = wait_until(
+        lambda: "is not pinned, so" in cluster.try_cli("status --json").text, 20
+    )
+    check_promise(is_refused, f"node1 is listed as {cluster.get_host('node1')}")
+
+
+@register_case()
 def root_follows_no_link_of_the_service_user():
     """`qvol format` neither writes a link's target, nor gives it to the user `qvol`."""
     host = SystemdHost(RoutedCluster())

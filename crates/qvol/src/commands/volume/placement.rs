@@ -10,7 +10,7 @@ pub struct PlacementArgs {
     /// Put a replica on each of these hosts, and place the others by rack and free space
     #[arg(long, value_name = "A,B,C", value_delimiter = ',')]
     pub nodes: Vec<String>,
-    /// The tenant that owns the volume [default: the certificate's, or else a clone's snapshot's]
+    /// The tenant that owns the volume [default: the certificate's]
     #[arg(long, value_name = "NAME")]
     pub tenant: Option<String>,
 }

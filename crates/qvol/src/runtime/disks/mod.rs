@@ -28,7 +28,7 @@ use self::{
 };
 use super::{
     cache_directory::get_cache_directory,
-    disk::{DataDirectory, NeedsRestart, Pinning},
+    disk::{DataDirectory, NeedsRestart},
     disk_files::{find_wal_path, read_wal_identity},
 };
 use crate::config::NodeConfig;
@@ -55,7 +55,7 @@ pub struct DiskSet {
     config: NodeConfig,
     identity: Identity,
     may_format: bool,
-    pub pinning: Pinning,
+    pub is_pin_required: bool,
     table: DiskTable,
     paths: Vec<PathBuf>,
 }
@@ -69,7 +69,7 @@ impl DiskSet {
             config: config.clone(),
             identity: identity.clone(),
             may_format,
-            pinning: Pinning::Disabled,
+            is_pin_required: false,
             table,
             paths,
         }
@@ -333,7 +333,7 @@ impl DiskManager {
             identity: identity.clone(),
             slot,
             may_format: *may_format,
-            pinning: self.set.pinning,
+            is_pin_required: self.set.is_pin_required,
             on_failure: std::sync::Arc::new(move |it| {
                 _ = error_sender.try_send(Event::Unavailable(slot, it))
             }),

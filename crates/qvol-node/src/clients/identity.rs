@@ -13,7 +13,7 @@ use nix::sys::socket::{
     getsockopt,
     sockopt::{PeerCredentials, PeerPidfd},
 };
-use qvol_core::{ClientId, ClientState, NamespacedPid, ProcessId};
+use qvol_core::{ClientId, ClientState, NamespacedPid, Peer, ProcessId};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
@@ -24,10 +24,40 @@ use rustix::{
 const PIDFS_MAGIC: u64 = 0x5049_4446;
 /// Each costs a descriptor. Forgetting a process only keeps its fence until a handover.
 const MAX_WATCHED_COUNT: usize = 1024;
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+/// The kernel's `PROC_PID_INIT_INO`.
+const INITIAL_PID_NAMESPACE: u64 = 0xEFFF_FFFC;
+
+/// The processes that have certainly ended once the boot id has changed.
+#[derive(Clone, Copy, Debug)]
+pub enum BootScope {
+    Kernel,
+    /// systemd-nspawn and LXC mount a random boot id over the kernel's at each start of a container.
+    Container,
+}
+
+impl BootScope {
+    fn contains(self, process: &ProcessId) -> bool {
+        matches!(self, Self::Kernel)
+            || process.pid.is_some_and(|pid| pid.namespace != INITIAL_PID_NAMESPACE)
+    }
+
+    /// Refuses a process that would get another identity, and so lose its role or its fence, while it runs.
+    pub fn check_peer(self, peer: &Peer) -> Result<(), String> {
+        match peer {
+            Peer::Process(process) if !self.contains(process) => Err(format!(
+                "this client is outside the server's container, whose boot id is not the kernel's; \
+                 bind-mount the host's {BOOT_ID_PATH} at that path in the container"
+            )),
+            _ => Ok(()),
+        }
+    }
+}
 
 #[derive(Debug)]
 pub struct ProcessTable {
     boot_id: String,
+    pub boot_scope: BootScope,
     pid_namespace: u64,
     /// Whether `/proc` shows true start times, under the pids of `pid_namespace`.
     is_procfs_usable: bool,
@@ -46,8 +76,10 @@ impl ProcessTable {
         let offsets = fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
         let is_time_shifted =
             offsets.lines().any(|line| line.split_whitespace().skip(1).any(|value| value != "0"));
+        let is_on_procfs = rustix::fs::statfs(BOOT_ID_PATH)?.f_type == rustix::fs::PROC_SUPER_MAGIC;
         Ok(Self {
-            boot_id: fs::read_to_string("/proc/sys/kernel/random/boot_id")?.trim().to_owned(),
+            boot_id: fs::read_to_string(BOOT_ID_PATH)?.trim().to_owned(),
+            boot_scope: if is_on_procfs { BootScope::Kernel } else { BootScope::Container },
             pid_namespace: fs::metadata("/proc/self/ns/pid")?.ino(),
             is_procfs_usable: is_own_procfs && !is_time_shifted,
             watched: BTreeMap::new(),
@@ -84,7 +116,9 @@ impl ProcessTable {
 
     /// Returns the state of a `client` that has no connection.
     pub fn get_state(&self, client: &ClientId) -> ClientState {
-        if client.get_boot_id().is_some_and(|boot_id| boot_id != self.boot_id) {
+        if client.get_boot_id().is_some_and(|boot_id| boot_id != self.boot_id)
+            && client.get_process().is_none_or(|process| self.boot_scope.contains(process))
+        {
             ClientState::OtherBoot
         } else if client.get_process().is_some_and(|process| self.is_dead(process)) {
             ClientState::Exited
@@ -184,6 +218,21 @@ mod tests {
         assert!(is_dead(&table, predecessor.clone()));
         table.is_procfs_usable = false;
         assert!(!is_dead(&table, predecessor));
+    }
+
+    #[test]
+    fn a_containers_boot_id_ends_only_the_processes_of_a_container() {
+        let mut table = ProcessTable::open().unwrap();
+        for (attributes, is_contained) in
+            [("inode=4", false), ("pid=1,ns=4026531836", false), ("pid=1,ns=2", true)]
+        {
+            let client = format!("vm@other/process,{attributes}").parse().unwrap();
+            table.boot_scope = BootScope::Kernel;
+            assert_eq!(table.get_state(&client), ClientState::OtherBoot);
+            table.boot_scope = BootScope::Container;
+            assert_eq!(table.get_state(&client) == ClientState::OtherBoot, is_contained);
+            assert_eq!(table.boot_scope.check_peer(&client.peer).is_ok(), is_contained);
+        }
     }
 
     #[test]

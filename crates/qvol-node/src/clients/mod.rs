@@ -44,7 +44,7 @@ use self::{
     admission::Admission,
     budget::{Account, HostUsage},
     connection::{CloseReason, Connection, Phase, Readiness},
-    identity::ProcessTable,
+    identity::{BootScope, ProcessTable},
     listener::{Accepted, Listener, ListenerSocket},
     negotiation::{Description, Step, Target},
     requests::Requests,
@@ -75,6 +75,7 @@ const MIN_EVICTION_SECONDS: u32 = 4;
 pub struct ExportPolicy {
     allowed_volumes: Option<BTreeSet<String>>,
     is_read_only: bool,
+    boot_scope: BootScope,
 }
 
 impl ExportPolicy {
@@ -120,6 +121,7 @@ impl Clients {
         connection_path: Option<PathBuf>,
         registry: &Registry,
     ) -> io::Result<Self> {
+        let processes = ProcessTable::open()?;
         let mut clients = Self {
             registry: registry.try_clone()?,
             listeners: Vec::new(),
@@ -132,9 +134,10 @@ impl Clients {
             policy: ExportPolicy {
                 allowed_volumes: options.allowed_volumes,
                 is_read_only: options.is_read_only,
+                boot_scope: processes.boot_scope,
             },
             admission: Admission::new(credentials, options.max_connections.into()),
-            processes: ProcessTable::open()?,
+            processes,
             vm_names: Default::default(),
             usage: Rc::default(),
             open_count: 0,

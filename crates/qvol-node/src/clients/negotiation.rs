@@ -185,6 +185,7 @@ impl Negotiation {
         if !policy.allows(name) {
             return Err(Refusal::Forbidden(format!("this socket does not serve volume {name:?}")));
         }
+        policy.boot_scope.check_peer(&self.peer).map_err(Refusal::Forbidden)?;
         if let Some(last) = &mut self.listed_export {
             // libnbd follows a failed NBD_OPT_INFO with NBD_OPT_GO, which need not wait again.
             let last =
@@ -196,8 +197,9 @@ impl Negotiation {
         let is_remote = matches!(self.peer, Peer::Address(_));
         self.allows_multi_connection =
             policy.is_read_only || export.snapshot.is_some() || export.has_shared_group(is_remote);
-        // A query only asks for the size or the contexts, and must not take a guest's role.
-        if self.handshake.is_query() {
+        // A client that cannot write must not take a guest's role. A query only asks for the size or
+        // the contexts.
+        if policy.is_read_only || self.handshake.is_query() {
             export = ExportName { snapshot: export.snapshot, ..export.volume.into() };
         }
         Ok(Target::new(&self.peer, export))

@@ -123,7 +123,10 @@ impl WriterRole {
                 && [answer.machine, MachineId::default()].contains(&record.machine)
         };
         let has_ended = |record: &ClientRecord| match find_state(record) {
-            Some(ClientState::OtherBoot) => is_own(record),
+            // An unknown machine may be another one, which still runs.
+            Some(ClientState::OtherBoot) => {
+                is_own(record) && record.machine != MachineId::default()
+            }
             // The kernel's NBD client keeps the socket of a tool that has exited, and only that
             // tool's own frontend sees the socket.
             Some(ClientState::Exited) => {

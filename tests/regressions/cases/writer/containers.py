@@ -1,0 +1,66 @@
+"""A node runs in a container, and serves guests outside it through its Unix socket."""
+
+import os
+import signal
+import time
+import uuid
+from pathlib import Path
+
+from harness.guests import (
+    check_io,
+    check_refusal,
+    get_export,
+    start_cluster,
+    start_guest,
+    try_handshake,
+)
+from harness.verdicts import check_promise, register_case, require_condition
+
+
+def start_container(cluster, has_own_boot_id):
+    """systemd-nspawn and LXC mount a random boot id at each start. Docker does not."""
+    script = 'exec "$@"'
+    if has_own_boot_id:
+        path = cluster.directory / f"{uuid.uuid4()}"
+        path.write_text(f"{path.name}\n")
+        script = f"mount --bind {path} /proc/sys/kernel/random/boot_id && {script}"
+    unshare = ("unshare", "--pid", "--mount-proc", "--kill-child")
+    cluster.start_nodes("node4", prefix=(*unshare, "sh", "-c", script, "sh"))
+
+
+def restart_container(cluster, has_own_boot_id):
+    pid = cluster.nodes["node4"].pid
+    os.kill(int(Path(f"/proc/{pid}/task/{pid}/children").read_text()), signal.SIGTERM)
+    require_condition(lambda: not cluster.is_node_running("node4"), 20, "the exit")
+    start_container(cluster, has_own_boot_id)
+
+
+def start_site():
+    cluster = start_cluster()
+    cluster.stop_nodes("node4")
+    start_container(cluster, has_own_boot_id=False)
+    guest = start_guest(cluster, "node4", "unix")
+    check_io(guest, "aio_write -P 1 0 4k")
+    return cluster, guest, get_export(guest.disk_arguments)
+
+
+@register_case()
+def own_boot_id_ends_no_guest():
+    """The guest is idle while its node has a container's boot id, which admits no outside client."""
+    cluster, guest, export = start_site()
+    restart_container(cluster, has_own_boot_id=True)
+    check_refusal(cluster, "node1", "unix", export)
+    check_refusal(cluster, "node4", "unix", export, "bind-mount the host's")
+    restart_container(cluster, has_own_boot_id=False)
+    check_io(guest, "aio_read -P 1 0 4k", "aio_write 0 4k")
+
+
+@register_case()
+def guest_stops_after_container_restart():
+    """The idle guest is killed, and starts again."""
+    cluster, guest, export = start_site()
+    restart_container(cluster, has_own_boot_id=False)
+    guest.kill_process()
+    time.sleep(3)
+    outcome = try_handshake(cluster, "node4", "unix", export)
+    check_promise(outcome == "admitted", f"the guest's next start gave {outcome!r}")

@@ -12,6 +12,7 @@ pub struct DomainDisk {
     pub export: GuestExport,
     /// The disk is read-only, as every CD-ROM is, or the source is one of its backing stores.
     pub is_read_only: bool,
+    pub is_shareable: bool,
     pub is_tcp: bool,
     pub has_reconnect: bool,
     /// The disk's name in the guest, such as `vda`, and the source's `index`. Only a running domain has that.
@@ -39,6 +40,7 @@ fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, Range<usize>)> 
         is_read_only: find_child(disk, "readonly").is_some()
             || disk.attribute("device") == Some("cdrom")
             || source.ancestors().any(|ancestor| ancestor.has_tag_name("backingStore")),
+        is_shareable: find_child(disk, "shareable").is_some(),
         target: find_child(disk, "target").and_then(|target| {
             Some((target.attribute("dev")?.into(), source.attribute("index")?.parse().ok()?))
         }),

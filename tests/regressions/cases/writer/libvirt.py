@@ -187,6 +187,10 @@ def second_start(version):
     site.start_guest()
     second.check_virsh_fails("start vm", "in use")
     second.run_virsh("undefine vm")
+    # This copy of the running guest has the names of a declared destination.
+    first.run_virsh(format_migration(second, "--offline --persistent"))
+    second.check_virsh_fails("start vm", "in use")
+    second.run_virsh("undefine vm")
     hook_path = second.get_path(HOOK_PATH)
     hook_text = hook_path.read_text()
     hook_path.write_text("#!/bin/sh\n")
@@ -194,6 +198,29 @@ def second_start(version):
     hook_path.write_text(hook_text)
     first.run_virsh(format_migration(second, "--live"))
     first.check_virsh_fails("start vm", "in use")
+    site.verify_disk(second)
+
+
+@register_libvirt_case
+def storage_copy(version):
+    """Only the local disk is copied. Without `<shareable/>` libvirt would copy the volumes too."""
+    site = Site(version)
+    first, second = site.hosts
+    for host in site.hosts:
+        run_command("truncate", "--size", "16M", host.get_path("root/scratch"))
+    disk = """<disk type='file'><driver type='raw'/>
+      <source file='/root/scratch'/><target dev='vdd'/></disk>"""
+    xml = site.domain_path.read_text().replace("</devices>", f"{disk}</devices>")
+    command = format_migration(second, "--live --copy-storage-all")
+    site.domain_path.write_text(xml.replace("<shareable/>", ""))
+    first.run_virsh(f"create {site.domain_path}")
+    first.check_virsh_fails(command, "Add <shareable/>")
+    first.wait_for_progress()
+    first.shut_down_guest()
+    site.domain_path.write_text(xml)
+    first.run_virsh(f"create {site.domain_path}")
+    first.wait_for_progress()
+    first.run_virsh(command)
     site.verify_disk(second)
 
 

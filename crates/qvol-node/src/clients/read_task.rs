@@ -100,6 +100,7 @@ mod tests {
             ExportPolicy,
             budget::Account,
             connection::{Connection, Phase, Readiness},
+            identity::BootScope,
             negotiation::Target,
             requests::Requests,
             stream::Stream,
@@ -108,7 +109,8 @@ mod tests {
     };
 
     const WRITE_COUNT: u64 = 2000;
-    const POLICY: ExportPolicy = ExportPolicy { allowed_volumes: None, is_read_only: false };
+    const POLICY: ExportPolicy =
+        ExportPolicy { allowed_volumes: None, is_read_only: false, boot_scope: BootScope::Kernel };
 
     fn encode_request(command_type: u16, cookie: u64, length: u32) -> Vec<u8> {
         let (magic, command_type) = (wire::REQUEST_MAGIC.to_be_bytes(), command_type.to_be_bytes());

@@ -13,6 +13,8 @@ pub struct DomainDisk {
     /// The disk is read-only, as every CD-ROM is, or the source is one of its backing stores.
     pub is_read_only: bool,
     pub is_shareable: bool,
+    /// The guest sees the volume's own bytes, without an image format or QEMU's encryption.
+    pub is_raw: bool,
     pub is_tcp: bool,
     pub has_reconnect: bool,
     /// The disk's name in the guest, such as `vda`, and the source's `index`. Only a running domain has that.
@@ -40,6 +42,10 @@ fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, Range<usize>)> 
         is_read_only: find_child(disk, "readonly").is_some()
             || disk.attribute("device") == Some("cdrom")
             || source.ancestors().any(|ancestor| ancestor.has_tag_name("backingStore")),
+        is_raw: find_child(disk, "driver")
+            .and_then(|it| it.attribute("type"))
+            .is_none_or(|it| it == "raw")
+            && [disk, source].iter().all(|it| find_child(*it, "encryption").is_none()),
         is_shareable: find_child(disk, "shareable").is_some(),
         target: find_child(disk, "target").and_then(|target| {
             Some((target.attribute("dev")?.into(), source.attribute("index")?.parse().ok()?))

@@ -37,6 +37,14 @@ impl MoveArgs {
                 format!("{name} is not moving now"),
             );
         };
+        let find_slot = |volume: &VolumeReport| {
+            let mut voters = volume.replicas.iter().filter(|it| it.role != ReplicaRole::Learner);
+            voters.find(|it| it.node == *from).and_then(|it| it.slot)
+        };
+        let old_slot = match self.to.as_ref() == Some(from) {
+            true => find_slot(&client.get_selected_volume(selector)?),
+            false => None,
+        };
         client.start_move(selector, &MoveRequest { from: from.clone(), to: self.to.clone() })?;
         if self.no_wait {
             let text = format!("moving {name} off {from}; see `qvol volume show {name}`");
@@ -45,7 +53,8 @@ impl MoveArgs {
         let volume = wait_for_move(client, output, selector)?;
         let nodes: Vec<&String> = volume.replicas.iter().map(|replica| &replica.node).collect();
         let has_moved = match &self.to {
-            Some(to) => nodes.contains(&to) && (to == from || !nodes.contains(&from)),
+            Some(to) if to == from => find_slot(&volume).is_some_and(|it| Some(it) != old_slot),
+            Some(to) => nodes.contains(&to) && !nodes.contains(&from),
             None => !nodes.contains(&from),
         };
         let placement = format!("its replicas are on {}", join_names(&nodes));

@@ -68,6 +68,10 @@ impl<'a> GuestDisk<'a> {
             disk.has_reconnect,
             "{target} of {domain} has no <reconnect>, so it learns a size only when the guest starts; omit --domain"
         );
+        ensure!(
+            disk.is_raw,
+            "{target} of {domain} has an image format or encryption, so its size is not the volume's; omit --domain, and run `virsh blockresize` after the guest's next start"
+        );
         Ok(Self { domain, export: disk.export, target, source_index })
     }
 

@@ -1,8 +1,8 @@
 //! `qvol volume uri`.
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use qvol_admin::{Client, Endpoint, GuestExport, format_guest_id};
-use qvol_core::{GuestName, VolumeId};
+use qvol_core::GuestName;
 
 use super::disk_options::{DiskArgs, DiskOptions, GuestFormat};
 use crate::{commands::admin::*, config::Config};
@@ -33,8 +33,9 @@ pub struct UriArgs {
 #[derive(serde::Serialize)]
 struct UriReport {
     uri: String,
+    /// `None` if no majority has confirmed the guest ID.
     #[serde(flatten)]
-    options: DiskOptions,
+    options: Option<DiskOptions>,
 }
 
 impl UriArgs {
@@ -48,28 +49,27 @@ impl UriArgs {
             Format::Libvirt => Some(GuestFormat::Libvirt),
         };
         let selector = self.volume.to_selector();
-        let volume = client.get_selected_volume(&match selector.id {
-            Some(_) => selector.clone(),
-            // Unlike a report, this refuses a name that several volumes have.
-            None => client.pin_volume(&selector)?,
-        })?;
-        let volume_id: VolumeId =
-            volume.id.parse().context("the node reported an invalid volume id")?;
+        // Unlike a report, this refuses a name that several volumes have, and a majority confirms it.
+        let volume = client.get_version(&selector)?;
+        let name = &selector.name;
+        ensure!(
+            format.is_none() || volume.version.is_some(),
+            "cannot read the guest ID of {name}, which has no majority; see `qvol status`"
+        );
         if let (Some(_), Some(current), Some(requested)) =
             (format, &volume.guest_id, &self.client_id)
             && current != requested
         {
             bail!(
                 "only a guest with the ID {current} can open {name}. Omit --client-id, or run \
-                 `qvol volume handover {name}` to fence that guest",
-                name = volume.name
+                 `qvol volume handover {name}` to fence that guest"
             );
         }
         // The default is the same on each call, so that every host's domain gets the same ID.
         let id = (volume.guest_id.or_else(|| self.client_id.clone()))
-            .unwrap_or_else(|| format_guest_id(volume_id.0));
+            .unwrap_or_else(|| format_guest_id(volume.id.0));
         let guest = GuestName { id, suffix: 0 };
-        let export = GuestExport { volume_name: volume.name, volume_id, guest };
+        let export = GuestExport { volume_name: name.clone(), volume_id: volume.id, guest };
 
         let endpoint = self.disk.endpoint.find_endpoint(config, client)?;
         let tool_export = match (&self.client_id, &endpoint) {
@@ -80,10 +80,12 @@ impl UriArgs {
         };
         let report = UriReport {
             uri: endpoint.format_uri(&tool_export),
-            options: self.disk.build_options(client, export, endpoint, format)?,
+            options: (volume.version)
+                .map(|_| self.disk.build_options(client, export, endpoint, format))
+                .transpose()?,
         };
-        output.print_report(&report, |report| match format {
-            Some(format) => report.options.format_text(format),
+        output.print_report(&report, |report| match format.zip(report.options.as_ref()) {
+            Some((format, options)) => options.format_text(format),
             None => report.uri.clone(),
         })
     }

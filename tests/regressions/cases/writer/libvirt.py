@@ -4,9 +4,11 @@ import os
 import re
 import shlex
 import time
+from pathlib import Path
 
 from harness.dev_cluster import DevCluster
 from harness.libvirt import (
+    HOOK,
     HOOK_PATH,
     SOCKET_PATH,
     Host,
@@ -15,7 +17,7 @@ from harness.libvirt import (
     create_image,
     write_domain,
 )
-from harness.processes import create_directory, run_command, start_process
+from harness.processes import create_directory, get_program, run_command, start_process
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 # libvirt 9.0 cannot reconnect an NBD disk, so its guests use `qvol attach`.
@@ -300,3 +302,20 @@ def planned_restart_without_reconnect():
         check_promise(result.stdout.split() == ["restarted"] * 2, result.text)
         host.wait_for_progress()
     site.verify_disk(host)
+
+
+@register_case()
+def apparmor_profile_includes_rule():
+    """This reads the rules, and needs no kernel that enforces them."""
+    manifest = (HOOK.parents[1] / "crates/qvol/Cargo.toml").read_text()
+    asset = re.search(r'"../../packaging/(\S+)", "etc/apparmor.d/(\S+)/qvol"', manifest)
+    check_promise(asset, "the package has a file for AppArmor")
+    path = "trixie/etc/apparmor.d/abstractions/libvirt-qemu"
+    profile = (Path(get_program("QVOL_LIBVIRT")) / path).read_text()
+    rules = (HOOK.parent / asset[1]).read_text()
+    patterns = re.findall(r"(?m)^(\S+) rw,$", rules)
+    check_promise(
+        f"include if exists <{asset[2]}>" in profile
+        and any(Path(SOCKET_PATH).match(pattern) for pattern in patterns),
+        f"the profile includes {asset[2]}, which allows {patterns}",
+    )

@@ -41,6 +41,13 @@ pub struct ClientCheck {
     pub(crate) clients: Arc<[ClientId]>,
 }
 
+impl ClientCheck {
+    /// Whether it asks about `client` of `volume`. For a TCP guest, that means that it blocks another client.
+    pub fn includes_client(&self, volume: crate::VolumeId, client: &ClientId) -> bool {
+        self.address.volume == volume && self.clients.iter().any(|it| it.may_be(client))
+    }
+}
+
 /// What a frontend knows of a recorded client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ClientState {

@@ -106,6 +106,8 @@ pub struct Output {
     chunk_bytes: usize,
     /// Follows the chunks.
     pub(crate) tail: BytesMut,
+    /// The first bytes of the next reply that [`crate::Session::put_probe`] has already queued.
+    pub(crate) probe_bytes: u8,
 }
 
 impl Output {
@@ -193,6 +195,8 @@ pub struct SavedBuffers {
     skip_bytes: u64,
     payload: Bytes,
     unsent: Vec<Bytes>,
+    #[serde(default)]
+    probe_bytes: u8,
 }
 
 impl SavedBuffers {
@@ -201,6 +205,7 @@ impl SavedBuffers {
             unread: Bytes::copy_from_slice(input.get_unread()),
             skip_bytes: input.skip_bytes,
             payload: input.payload.into(),
+            probe_bytes: output.probe_bytes,
             unsent: output.chunks.into_iter().chain([output.tail.freeze()]).collect(),
         }
     }
@@ -208,7 +213,7 @@ impl SavedBuffers {
     /// Decode before receiving, which gives an incomplete payload its capacity.
     pub fn restore(self) -> (Input, Output) {
         let (buffer, payload) = (self.unread.to_vec(), self.payload.to_vec());
-        let mut output = Output::default();
+        let mut output = Output { probe_bytes: self.probe_bytes, ..Output::default() };
         self.unsent.into_iter().for_each(|data| output.push_data(data));
         (Input { buffer, payload, skip_bytes: self.skip_bytes, ..Input::default() }, output)
     }

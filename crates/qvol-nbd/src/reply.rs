@@ -51,7 +51,21 @@ pub struct Extent {
 impl Session {
     /// Answers any request but a read or a block status.
     pub fn put_success(&self, request: &RequestHeader, output: &mut Output) {
+        if output.probe_bytes > 0 && self.has_structured_replies {
+            return put_chunk_header(request, REPLY_TYPE_NONE, true, 0, output);
+        }
         put_simple_header(request, 0, output);
+    }
+
+    /// Queues one more byte of the next reply's magic number, unless none is left. NBD has no other
+    /// data that a server may send unasked, and only data makes a proxy notice that its client is gone.
+    pub fn put_probe(&self, output: &mut Output) {
+        let magic =
+            if self.has_structured_replies { STRUCTURED_REPLY_MAGIC } else { SIMPLE_REPLY_MAGIC };
+        if let Some(&byte) = magic.to_be_bytes().get(usize::from(output.probe_bytes)) {
+            output.tail.put_u8(byte);
+            output.probe_bytes += 1;
+        }
     }
 
     pub fn put_error(
@@ -185,8 +199,15 @@ fn put_data_header(request: &RequestHeader, offset: u64, length: u64, output: &m
     output.tail.put_u64(offset);
 }
 
+fn put_magic(magic: u32, output: &mut Output) {
+    match std::mem::take(&mut output.probe_bytes) {
+        0 => output.tail.put_u32(magic),
+        sent_bytes => output.tail.extend(magic.to_be_bytes().into_iter().skip(sent_bytes.into())),
+    }
+}
+
 fn put_simple_header(request: &RequestHeader, errno: u32, output: &mut Output) {
-    output.tail.put_u32(SIMPLE_REPLY_MAGIC);
+    put_magic(SIMPLE_REPLY_MAGIC, output);
     output.tail.put_u32(errno);
     output.tail.put_u64(request.cookie);
 }
@@ -198,7 +219,7 @@ fn put_chunk_header(
     length: u64,
     output: &mut Output,
 ) {
-    output.tail.put_u32(STRUCTURED_REPLY_MAGIC);
+    put_magic(STRUCTURED_REPLY_MAGIC, output);
     output.tail.put_u16(if is_last { REPLY_FLAG_DONE } else { 0 });
     output.tail.put_u16(reply_type);
     output.tail.put_u64(request.cookie);

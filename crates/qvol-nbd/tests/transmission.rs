@@ -283,3 +283,21 @@ proptest! {
         prop_assert_eq!(chunk_count, if is_structured { expected_count } else { 0 });
     }
 }
+
+#[test]
+fn probes_are_a_prefix_of_the_next_reply() {
+    let header = build_header(CMD_WRITE, 0, 0, 0);
+    for (is_structured, probe_count) in [(false, 1), (false, 9), (true, 1), (true, 9)] {
+        let (session, mut output) = (Session::new(EXPORT, is_structured, false), Output::default());
+        (0..probe_count).for_each(|_| session.put_probe(&mut output));
+        assert_eq!(output.len(), probe_count.min(4));
+        let (_, mut output) = qvol_nbd::SavedBuffers::new(Input::default(), output).restore();
+        (0..2).for_each(|_| session.put_success(&header, &mut output));
+        let cookie = header.cookie.to_be_bytes();
+        let simple = [&SIMPLE_REPLY_MAGIC.to_be_bytes()[..], &[0; 4], &cookie].concat();
+        let structured =
+            [&STRUCTURED_REPLY_MAGIC.to_be_bytes()[..], &[0, 1, 0, 0], &cookie, &[0; 4]].concat();
+        let first = if is_structured { &structured[..] } else { &simple[..] };
+        assert_eq!(drain_output(&mut output, 64)[..], [first, &simple].concat()[..]);
+    }
+}

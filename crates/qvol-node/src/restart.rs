@@ -19,7 +19,7 @@ use crate::{
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A disk that takes longer to close counts as hung.
 const DISK_TIMEOUT: Duration = Duration::from_secs(5);
-/// Starts again whenever the oldest request ends.
+/// Starts again whenever a piece of the oldest request ends.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a connection's full queue at the lowest rate limit.
 const MAX_DRAIN_TIME: Duration = Duration::from_secs(30);
@@ -105,9 +105,9 @@ pub(crate) struct Restart {
     requested_at: Duration,
     /// Since when all connections are paused.
     paused_at: Option<Duration>,
-    /// From [`Clients::find_oldest_requests`], at the last check.
-    oldest_requests: Option<(Duration, usize)>,
-    /// When `oldest_requests` last changed.
+    /// From [`Gateway::find_oldest_pieces`], at the last check.
+    oldest_pieces: Option<(Duration, usize)>,
+    /// When `oldest_pieces` last changed.
     progress_at: Duration,
 }
 
@@ -126,7 +126,7 @@ impl Restart {
             request: None,
             requested_at,
             paused_at: None,
-            oldest_requests: None,
+            oldest_pieces: None,
             progress_at,
         }
     }
@@ -137,7 +137,7 @@ impl Restart {
 
     pub fn cancel(mut self, error: RestartError, gateway: &mut Gateway, clients: &mut Clients) {
         gateway.cancel_restart(self.token);
-        clients.pause_connections(|_, _| false);
+        clients.pause_connections(self.progress_at, |_, _| false);
         self.finish_step(Err(error));
     }
 
@@ -181,25 +181,27 @@ impl Restart {
 
     /// Pauses the slowest connections first, and all others only once those and the closed ones are idle.
     fn pause_connections(&mut self, gateway: &Gateway, clients: &mut Clients, now: Duration) {
-        let oldest = clients.find_oldest_requests();
+        let oldest_pieces = gateway.find_oldest_pieces();
         // The requests of closed connections have no start time here, and may be the ones that are stuck.
-        if std::mem::replace(&mut self.oldest_requests, oldest) != oldest
+        if std::mem::replace(&mut self.oldest_pieces, oldest_pieces) != oldest_pieces
             && !gateway.has_orphaned_writes()
         {
             self.progress_at = now;
         }
-        // A paused connection waits for all others, so one late request must not tie it to a long backlog.
-        let slow_age =
-            SLOW_REQUEST_AGE.max(oldest.map_or(Duration::ZERO, |(at, _)| (now - at) / 2));
+        // A paused connection waits for the others, so one late request must not tie it to a long backlog.
+        let oldest_age = clients.find_oldest_start().map_or(Duration::ZERO, |at| now - at);
+        let slow_age = SLOW_REQUEST_AGE.max(oldest_age / 2);
         if self.paused_at.take_if(|at| now > *at + PAUSE_TIMEOUT).is_some() {
-            clients.pause_connections(|_, oldest_start| oldest_start.is_some());
+            clients.pause_connections(now, |_, oldest_start| oldest_start.is_some());
         } else if self.paused_at.is_some()
-            || (clients.pause_connections(|is_paused, oldest_start| {
-                is_paused || oldest_start.is_some_and(|at| now > at + slow_age)
+            || (clients.pause_connections(now, |pause, oldest_start| match pause {
+                // It waits for about as long as it has drained, so that similar backlogs end together.
+                Some(it) => now - it.busy_at <= it.busy_at - it.started_at + PAUSE_TIMEOUT,
+                None => oldest_start.is_some_and(|at| now > at + slow_age),
             }) && !gateway.has_orphaned_writes())
         {
             self.paused_at.get_or_insert(now);
-            clients.pause_connections(|_, _| true);
+            clients.pause_connections(now, |_, _| true);
         }
     }
 }

@@ -18,6 +18,8 @@ const HANDSHAKE_RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Waiter {
     Connection(ConnectionId),
+    /// An open connection; see [`super::name_watches`].
+    Watch(ConnectionId),
     Call(u64),
 }
 
@@ -171,7 +173,7 @@ impl Gateway {
         }
         let checked_volume = match waiter {
             Waiter::Connection(id) => self.lookups.handshakes.get(&id).and_then(|it| it.volume),
-            Waiter::Call(_) => None,
+            Waiter::Watch(_) | Waiter::Call(_) => None,
         };
         let lookup = self.lookups.by_selector.entry(selector).or_insert_with_key(|selector| {
             let resolution = Resolution::new(&mut self.context, selector.clone(), checked_volume);
@@ -206,6 +208,7 @@ impl Gateway {
     fn finish_lookup(&mut self, waiter: Waiter, result: ResolutionResult) {
         match waiter {
             Waiter::Connection(connection) => self.finish_connection_lookup(connection, result),
+            Waiter::Watch(connection) => self.finish_watch_lookup(connection, result),
             Waiter::Call(token) => {
                 let result = result.map_err(|error| match error {
                     OpenError::UnknownVolume
@@ -253,6 +256,9 @@ impl Gateway {
         }
         handshake.volume = volume;
         handshake.recheck_at = Some(context.now + HANDSHAKE_RECHECK_INTERVAL);
+        if handshake.selector.id.is_none() {
+            self.watch_name(connection);
+        }
         self.lookups.handshakes.insert(connection, handshake);
     }
 
@@ -276,5 +282,74 @@ impl Gateway {
                 resolution.record_stored_name(stored.clone(), self.context.now);
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CatalogCopy, GatewayOptions, HostInfo, Message, Role};
+
+    const VOLUME: VolumeId = VolumeId(7);
+
+    /// Returns the answer to a handshake within a minute, on a frontend that knows three hosts. If
+    /// `is_listed`, its catalog has the volume, which they and the store deny. Otherwise they are silent.
+    fn open_volume(id: Option<VolumeId>, is_listed: bool) -> Option<OpenError> {
+        let hosts = ["a", "b", "c"].map(|name| HostInfo { name: name.into(), ..<_>::default() });
+        let mut catalog = CatalogCopy::default();
+        if is_listed {
+            let location =
+                VolumeLocation::new(VOLUME, hosts.iter().map(HostInfo::get_id).collect());
+            catalog.volumes = [("disk".to_owned(), location)].into_iter().collect();
+        }
+        catalog.hosts = Arc::new(hosts.into_iter().map(|host| (host.get_id(), host)).collect());
+        let mut gateway = Gateway::new(GatewayOptions {
+            role: Role::Frontend { id: NodeId(1), preferred_controller: None },
+            settings: Default::default(),
+            machine: Default::default(),
+            seed: 1,
+            start_time: Duration::ZERO,
+            catalog,
+            slots: Vec::new(),
+        });
+        let selector = VolumeSelector { name: "disk".into(), id };
+        gateway.open_connection(ConnectionId(1), selector, "192.0.2.1".parse().unwrap(), None);
+        for step in 0..6000 {
+            gateway.set_time(Duration::from_millis(10) * step);
+            gateway.poll();
+            while let Some(event) = gateway.pop_event() {
+                let (to, message) = match event {
+                    Event::Opened { result, .. } => return result.err(),
+                    Event::Send { to, message } if is_listed => (to, message),
+                    _ => continue,
+                };
+                let reply = match message {
+                    Message::FindName { name, token } => Message::NameFound(NameAnswer {
+                        name,
+                        token,
+                        locations: Vec::new(),
+                        host_count: 3,
+                    }),
+                    Message::FindStoredName { name, token } => {
+                        Message::StoredNameFound { name, token, stored: StoredName::Absent }
+                    }
+                    _ => continue,
+                };
+                gateway.handle_message(to, reply);
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn a_listing_that_the_store_and_its_hosts_deny_is_refused() {
+        assert_eq!(open_volume(None, true), Some(OpenError::UnknownVolume));
+        assert_eq!(open_volume(Some(VOLUME), true), Some(OpenError::UnknownVolumeId));
+    }
+
+    #[test]
+    fn only_a_plain_name_times_out_while_no_host_answers() {
+        assert_eq!(open_volume(None, false), Some(OpenError::Undetermined));
+        assert_eq!(open_volume(Some(VOLUME), false), None);
     }
 }

@@ -18,6 +18,7 @@ mod local_shards;
 mod lookup;
 mod name_checks;
 mod name_queries;
+mod name_watches;
 mod overload;
 mod path_faults;
 mod publications;
@@ -143,6 +144,7 @@ pub struct Gateway {
     deferred_elections: startup_elections::DeferredElections,
     lookups: Lookups,
     name_checks: NameChecks,
+    name_watches: name_watches::NameWatches,
     creators: creators::Creators,
     store_queries: StoreQueries,
     calls: BTreeMap<u64, OutgoingCall>,
@@ -197,6 +199,7 @@ impl Gateway {
             early_broadcasts: Vec::new(),
             lookups: Lookups::default(),
             name_checks: NameChecks::default(),
+            name_watches: Default::default(),
             creators: BTreeMap::new(),
             store_queries: StoreQueries::default(),
             calls: BTreeMap::new(),
@@ -390,6 +393,9 @@ impl Gateway {
     /// [`Gateway::poll`], and submit nothing that is still unread.
     pub fn close_connection(&mut self, connection: ConnectionId, kind: CloseKind) {
         self.lookups.remove_connection(connection);
+        if self.name_watches.remove_connection(connection) {
+            self.lookups.remove_waiters(|waiter| *waiter == lookup::Waiter::Watch(connection));
+        }
         self.frontend.remove_connection(&self.context, connection, kind);
         self.context.events.retain(|event| match event {
             Event::Opened { connection: other, .. }

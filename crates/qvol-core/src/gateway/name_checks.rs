@@ -271,6 +271,7 @@ impl Gateway {
         for (check, rival) in answer.conflicts {
             let is_cached = answer.cached_volumes.contains(&rival.volume);
             self.lookups.record_rival(&check.name, &rival, is_cached);
+            self.record_late_rival(&check.name, &rival);
         }
     }
 }

@@ -83,6 +83,11 @@ impl NameLookup {
         }
     }
 
+    fn is_denied_by_store(&self, volume: VolumeId) -> bool {
+        self.get_store_answer_time().is_some()
+            && self.get_stored_location().is_none_or(|location| location.volume != volume)
+    }
+
     /// Whether a host that was asked may still name a second volume.
     fn is_awaiting_host(&self, now: Duration) -> bool {
         self.asked.iter().any(|(node, (first_at, _))| {
@@ -103,7 +108,7 @@ pub(crate) struct Resolution {
     selector: VolumeSelector,
     token: u64,
     started_at: Duration,
-    /// When the name last had a candidate, or else `started_at`.
+    /// When [`LOOKUP_TIMEOUT`] last started.
     hinted_at: Duration,
     /// Since when a serving volume has not been the only candidate.
     contested_at: Option<Duration>,
@@ -188,13 +193,31 @@ impl Resolution {
         let pinned_route = self.selector.id.and_then(|volume| context.routes.get(volume));
         let result = if pinned_route.is_some_and(|route| route.is_deleted) {
             Err(OpenError::DeletedVolume)
-        } else if candidates.is_empty() {
+        } else if candidates.is_empty() || self.are_all_denied(context, &candidates) {
             Err(self.advance_without_candidates(context, budget)?)
         } else {
             self.choose_candidate(context, &candidates, checks)?
         };
         context.searches.cancel_target(self.get_search_target());
         Some(result)
+    }
+
+    /// Whether the store and all their own hosts lack the `candidates`. A cached listing can outlast the
+    /// tombstones of its volume.
+    fn are_all_denied(
+        &self,
+        context: &Context,
+        candidates: &BTreeMap<VolumeId, BTreeSet<NodeId>>,
+    ) -> bool {
+        candidates.iter().all(|(volume, nodes)| {
+            self.lookup.is_denied_by_store(*volume)
+                && !self.found.contains_key(volume)
+                && nodes.is_subset(&self.lookup.answered)
+                && context
+                    .routes
+                    .get(*volume)
+                    .is_none_or(|it| it.confirmed_at < Some(self.started_at))
+        })
     }
 
     fn get_search_target(&self) -> SearchTarget {
@@ -265,6 +288,8 @@ impl Resolution {
             {
                 self.ask_store(context);
             }
+        }
+        if self.selector.id.is_none_or(|volume| self.lookup.is_denied_by_store(volume)) {
             candidates.values().flatten().for_each(|node| _ = self.ask_host(context, *node));
         }
         let is_overdue = serving.is_empty() && now >= self.started_at + HINT_TIMEOUT;
@@ -417,6 +442,10 @@ impl Resolution {
             // A plain name may be mistyped. An id shows that the volume has existed.
             None if has_store_denied => return Some(OpenError::NotInStore),
             _ => {}
+        }
+        // A refusal would only lengthen the delay before a guest's next attempt.
+        if self.selector.id.is_some() && answered.iter().all(|node| *node == context.id) {
+            self.hinted_at = now;
         }
         (now >= self.hinted_at + LOOKUP_TIMEOUT).then(|| {
             let (name, answer_count, host_count) =

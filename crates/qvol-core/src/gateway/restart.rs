@@ -44,6 +44,11 @@ impl Gateway {
         self.frontend.has_orphaned_writes()
     }
 
+    /// Returns when the oldest requests were submitted, and how many of their pieces are unanswered.
+    pub fn find_oldest_pieces(&self) -> Option<(Duration, usize)> {
+        self.frontend.find_oldest_pieces()
+    }
+
     /// Returns the sessions, without the connections in their handshake, which the next process
     /// opens again. Call nothing afterwards, and restore the result at most once.
     ///

@@ -74,6 +74,7 @@ impl Gateway {
         self.frontend.tick(context, is_lease_due);
         self.lookups.is_dirty = true;
         self.recheck_handshakes();
+        self.check_name_watches();
         self.broadcast_graph.set_scheduling_delay(delay.estimate_delay(is_overloaded));
         self.advance_broadcasts();
         self.probe_failed_links();

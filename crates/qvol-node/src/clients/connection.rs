@@ -4,7 +4,7 @@ use std::{io, mem, time::Duration};
 
 use mio::{Registry, Token};
 use qvol_core::{
-    CloseKind, ConnectionId, Gateway, VolumeId, VolumeSelector,
+    ClientCheck, CloseKind, ConnectionId, Gateway, VolumeId, VolumeSelector,
     flow::{MAX_LIGHT_BYTES, WorkBudget},
 };
 use qvol_nbd::{INPUT_CAPACITY, Input, Output, ProtocolError, Refusal};
@@ -24,6 +24,8 @@ use super::{
 
 /// The seconds that a client may keep a handshake waiting in total, or the close of its TLS session.
 const CLIENT_TIMEOUT_SECONDS: u32 = 10;
+/// Only four probes fit between two replies, and a second start of QEMU retries for 30 s.
+const PROBE_INTERVAL_SECONDS: u32 = 20;
 /// Reading less takes about as long as passing it to an I/O thread.
 const MIN_TASK_BYTES: usize = 8 << 10;
 
@@ -83,6 +85,7 @@ pub struct Connection {
     /// `input` may hold a complete option or request, although the socket is drained.
     has_undecoded_input: bool,
     waited_seconds: u32,
+    probe_delay_seconds: u32,
 }
 
 impl Connection {
@@ -113,6 +116,7 @@ impl Connection {
             input,
             read_task: None,
             waited_seconds: 0,
+            probe_delay_seconds: 0,
         }
     }
 
@@ -284,6 +288,26 @@ impl Connection {
         Ok(())
     }
 
+    /// Sends a byte to an idle TCP guest that blocks another client. That may be the guest itself, whose
+    /// proxy has kept this connection and answers its keepalives. Returns whether to flush.
+    pub fn probe_guest(&mut self, check: &ClientCheck) -> bool {
+        let (Phase::Serving(requests), client) = (&self.phase, &self.target.client) else {
+            return false;
+        };
+        let is_due = client.is_guest()
+            && client.is_remote()
+            && self.probe_delay_seconds == 0
+            && requests.is_idle()
+            && requests.departure == Departure::None
+            && self.output.is_empty()
+            && requests.volume.is_some_and(|volume| check.includes_client(volume, client));
+        if is_due {
+            requests.session.put_probe(&mut self.output);
+            self.probe_delay_seconds = PROBE_INTERVAL_SECONDS;
+        }
+        is_due
+    }
+
     /// Answers [`qvol_core::Event::CheckSocket`].
     pub fn confirm_socket(&mut self, node: &mut Gateway) -> Result<(), CloseReason> {
         self.stream.probe_hangup();
@@ -395,6 +419,7 @@ impl Connection {
     /// Called once a second. Counting the calls, and not the clock, spares the clients of a node
     /// that was paused.
     pub fn count_second(&mut self) -> Result<(), CloseReason> {
+        self.probe_delay_seconds = self.probe_delay_seconds.saturating_sub(1);
         self.input.release_capacity();
         self.output.release_capacity();
         self.stream.release_capacity();

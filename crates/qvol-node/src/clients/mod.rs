@@ -428,6 +428,12 @@ impl Clients {
     }
 
     pub fn check_clients(&mut self, check: ClientCheck, node: &mut Gateway) {
+        if self.resets.is_some() {
+            let connections = self.connections.iter_mut();
+            let probed =
+                connections.filter_map(|(index, it)| it.probe_guest(&check).then_some(index));
+            Vec::from_iter(probed).into_iter().for_each(|index| self.schedule(index));
+        }
         node.answer_client_check(check, |client| self.processes.get_state(client));
         self.needs_poll = true;
     }

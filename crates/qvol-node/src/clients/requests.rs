@@ -94,6 +94,13 @@ pub enum Departure {
     Finished,
 }
 
+#[derive(Clone, Copy)]
+pub struct Pause {
+    pub started_at: Duration,
+    /// When the connection last had a pending request, or else `started_at`.
+    pub busy_at: Duration,
+}
+
 pub struct Requests {
     pub id: ConnectionId,
     /// `None` if the volume was deleted before the handshake, so that every request fails.
@@ -103,7 +110,7 @@ pub struct Requests {
     pub wait: Wait,
     pub departure: Departure,
     /// A planned restart waits for the pending requests, so no other starts.
-    pub is_paused: bool,
+    pub pause: Option<Pause>,
     /// Those of the next writes in the input, if a task has computed their checksums.
     pub payloads: VecDeque<BlockData>,
     pub last_write_bytes: usize,
@@ -139,7 +146,7 @@ impl Requests {
             account,
             wait: Wait::Input,
             departure: Departure::None,
-            is_paused: false,
+            pause: None,
             payloads: VecDeque::new(),
             last_write_bytes: 0,
             pending: Slab::new(),
@@ -162,7 +169,7 @@ impl Requests {
     }
 
     fn has_room(&self) -> bool {
-        !self.is_paused && self.pending.len() < MAX_PENDING_COUNT
+        self.pause.is_none() && self.pending.len() < MAX_PENDING_COUNT
     }
 
     /// Whether a write is pending, or waits in `input`.

@@ -13,7 +13,7 @@ use super::{
     Clients,
     connection::{CloseReason, Connection, Phase},
     negotiation::{Negotiation, Step, Target},
-    requests::{Departure, Requests},
+    requests::{Departure, Pause, Requests},
     stream::{PeerState, Stream},
 };
 
@@ -40,31 +40,33 @@ enum SavedPhase {
 }
 
 impl Clients {
-    /// Makes each connection start no request if `should_pause` holds for it. That gets whether it is
-    /// paused, and the start time of its oldest request. Returns whether all paused ones are idle.
+    /// Makes each connection start no request if `should_pause` holds for it. That gets its present
+    /// pause, and the start time of its oldest request. Returns whether all paused ones are idle.
     pub fn pause_connections(
         &mut self,
-        should_pause: impl Fn(bool, Option<Duration>) -> bool,
+        now: Duration,
+        should_pause: impl Fn(Option<Pause>, Option<Duration>) -> bool,
     ) -> bool {
         let mut are_idle = true;
         for (_, connection) in &mut self.connections {
             if let Phase::Serving(requests) = &mut connection.phase {
-                requests.is_paused =
-                    should_pause(requests.is_paused, requests.list_start_times().min());
-                are_idle &= !requests.is_paused || requests.is_idle();
+                let mut pause = requests.pause.unwrap_or(Pause { started_at: now, busy_at: now });
+                if !requests.is_idle() {
+                    pause.busy_at = now;
+                }
+                let previous = requests.pause.map(|_| pause);
+                requests.pause =
+                    should_pause(previous, requests.list_start_times().min()).then_some(pause);
+                are_idle &= requests.pause.is_none() || requests.is_idle();
             }
         }
         are_idle
     }
 
-    /// Returns the start time of the oldest pending requests, and how many have it.
-    pub fn find_oldest_requests(&self) -> Option<(Duration, usize)> {
-        let list_start_times = || {
-            let serving = self.connections.iter().filter_map(|(_, it)| it.get_requests());
-            serving.flat_map(Requests::list_start_times)
-        };
-        let oldest_start = list_start_times().min()?;
-        Some((oldest_start, list_start_times().filter(|at| *at == oldest_start).count()))
+    /// Returns the start time of the oldest pending request.
+    pub fn find_oldest_start(&self) -> Option<Duration> {
+        let serving = self.connections.iter().filter_map(|(_, it)| it.get_requests());
+        serving.flat_map(Requests::list_start_times).min()
     }
 
     /// Closes the TLS connections, whose keys cannot be passed on, and returns the others with their
@@ -123,6 +125,9 @@ impl Clients {
                     let is_known = volume.is_none()
                         || departure == Departure::Finished
                         || node.has_connection(requests.id);
+                    if target.volume.id.is_none() && node.has_connection(requests.id) {
+                        node.watch_name(requests.id);
+                    }
                     (Phase::Serving(Box::new(requests)), is_allowed && is_known)
                 }
             };

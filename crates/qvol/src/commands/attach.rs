@@ -1,8 +1,11 @@
 //! `qvol attach`: runs a frontend alone, whose clients outlive the failure of any node.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use qvol_core::{Call, MachineId, NodeClient, NodeId, Reply};
 use qvol_node::{CATALOG_FILE, Handle, NbdOptions, Options, load_catalog};
 use qvol_transport::{
@@ -61,17 +64,22 @@ impl AttachArgs {
         let (log_monitor, log_guard) = logging::start_logging(&config.node);
         let listeners = NbdListeners::open(&self.socket)?;
 
-        // A frontend that restarts keeps its id, and so succeeds itself as the writer at once.
-        let socket = self.socket.canonicalize().context("cannot resolve --socket")?;
-        let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let instance = format!("{machine}:{}", socket.display());
+        let (instance, machine) = read_identity(&self.socket)?;
+        let (socket, expected) = (self.socket.clone(), (instance.clone(), machine));
+        restarter.set_identity_check(move || {
+            ensure!(
+                read_identity(&socket)? == expected,
+                "the hostname, the socket's path or /etc/machine-id has changed"
+            );
+            Ok(())
+        });
         let id =
             credentials.get_identity().get_node_id(Some(&instance)).map_err(anyhow::Error::msg)?;
         let own_id = (credentials.get_identity().role == Role::Host).then_some(id);
         let preferred_controller = self.node.as_deref().map(NodeId::from_name).or(own_id);
         let role = qvol_core::Role::Frontend { id, preferred_controller };
         let mut options = Options {
-            gateway: runtime::build_gateway_options(role, read_machine_id(), &config.node),
+            gateway: runtime::build_gateway_options(role, machine, &config.node),
             links: LinkOptions {
                 credentials: credentials.clone(),
                 instance: Some(instance),
@@ -93,10 +101,18 @@ impl AttachArgs {
         let node = host.get_handle();
         let check = warn_if_host_is_unknown(node.clone(), self.node);
         Supervisor { node, credentials, log_monitor }.spawn(check)?;
-        tracing::info!(socket = %socket.display(), %id, "the frontend is ready");
+        tracing::info!(socket = %self.socket.display(), %id, "the frontend is ready");
         runtime::notify_ready();
         restarter.run_host(host, log_guard, drop).map(drop)
     }
+}
+
+/// Returns the instance name and the machine id. A frontend that restarts keeps both, and so succeeds
+/// itself as the writer at once.
+fn read_identity(socket: &Path) -> anyhow::Result<(String, MachineId)> {
+    let socket = socket.canonicalize().context("cannot resolve --socket")?;
+    let hostname = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    Ok((format!("{hostname}:{}", socket.display()), read_machine_id()))
 }
 
 /// Tells a reboot of this machine, which ends its guests, from another machine with its hostname.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::mpsc::{self, Receiver, RecvTimeoutError},
@@ -52,8 +53,14 @@ impl PinArgs {
         }
         // Each directory has a thread, since it can hang. Dropping its sender ends the thread.
         let mut senders = BTreeMap::new();
+        // A reload of the node can add a disk, and does not restart this process.
+        let (mut text, mut reloaded) = (String::new(), None);
         loop {
-            let directories = list_data_directories(config, &identity);
+            if let Some(current) = fs::read_to_string(&config.path).ok().filter(|it| *it != text) {
+                reloaded = Config::parse(&current, &config.path).ok().or(reloaded);
+                text = current;
+            }
+            let directories = list_data_directories(reloaded.as_ref().unwrap_or(config), &identity);
             senders.retain(|directory, _| directories.contains(directory));
             for directory in directories {
                 senders.entry(directory.clone()).or_insert_with(|| {

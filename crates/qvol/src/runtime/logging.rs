@@ -3,7 +3,9 @@
 use std::{
     collections::HashMap,
     io,
-    sync::{Arc, Mutex},
+    mem::ManuallyDrop,
+    sync::{Arc, Mutex, mpsc},
+    thread,
     time::Duration,
 };
 
@@ -19,6 +21,7 @@ const WINDOW: Duration = Duration::from_secs(10);
 const MAX_EVENTS_PER_CALLSITE: u64 = 100;
 /// Lines beyond these are dropped while standard error blocks.
 const MAX_QUEUED_LINES: usize = 4096;
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Counts the events of each log statement in the current window.
 #[derive(Clone, Default)]
@@ -74,8 +77,22 @@ impl LogMonitor {
     }
 }
 
-/// Installs the global subscriber. Dropping the guard flushes the queued lines.
-pub fn start_logging(config: &NodeConfig) -> (LogMonitor, WorkerGuard) {
+/// Flushes the queued lines when it is dropped, for at most [`FLUSH_TIMEOUT`].
+pub struct LogGuard(Option<WorkerGuard>);
+
+impl Drop for LogGuard {
+    fn drop(&mut self) {
+        // On a full queue, `WorkerGuard` prints to standard output, which can block as well.
+        let (guard, (sender, receiver)) = (ManuallyDrop::new(self.0.take()), mpsc::channel::<()>());
+        let flush = move || drop((ManuallyDrop::into_inner(guard), sender));
+        if thread::Builder::new().name("log-flush".into()).spawn(flush).is_ok() {
+            receiver.recv_timeout(FLUSH_TIMEOUT).ok();
+        }
+    }
+}
+
+/// Installs the global subscriber.
+pub fn start_logging(config: &NodeConfig) -> (LogMonitor, LogGuard) {
     let (writer, guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(MAX_QUEUED_LINES)
         .lossy(true)
@@ -100,7 +117,7 @@ pub fn start_logging(config: &NodeConfig) -> (LogMonitor, WorkerGuard) {
         .with(monitor.limiter.clone())
         .with(Targets::new().with_default(LevelFilter::ERROR).with_target("qvol", level))
         .init();
-    (monitor, guard)
+    (monitor, LogGuard(Some(guard)))
 }
 
 #[cfg(test)]

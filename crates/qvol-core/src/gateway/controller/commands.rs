@@ -30,6 +30,22 @@ impl PendingCommand {
         let Command { expected_version, ref action, .. } = self.command;
         let config = replication.get_config();
         if let Some(outcome) = self.command.find_outcome(config) {
+            // These wait for the readers' departures.
+            let needs_readers = matches!(
+                action,
+                CommandAction::Delete(DeleteCondition::Unused)
+                    | CommandAction::RevertToSnapshot { .. }
+            );
+            match outcome {
+                CommandOutcome::Failed
+                    if self.refusal.is_none()
+                        && !needs_readers
+                        && *action != CommandAction::Cancel =>
+                {
+                    role.hold_readers(context.now)
+                }
+                _ => role.release_readers(),
+            }
             return Ok(Some(self.refusal.take().map_or(outcome, CommandOutcome::Refused)));
         }
         if expected_version != config.version {

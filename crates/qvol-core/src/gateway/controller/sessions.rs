@@ -20,6 +20,8 @@ const RETURN_DELAY: Duration = Duration::from_secs(2);
 const OVERLOADED_RETURN_DELAY: Duration = Duration::from_secs(8);
 const MAX_RETURN_DELAY: Duration = Duration::from_secs(64);
 const INVITATION_INTERVAL: Duration = Duration::from_secs(1);
+/// For each [`REFUSAL_DELAY`]. That reaches 640 hosts within the default `writer_wait`.
+const SEARCHED_HOST_COUNT: usize = 8;
 
 /// Whether the reports of the member on `node` have come much later than another member's. That holds
 /// for about 4 s after a pause of `failure_timeout`.
@@ -275,11 +277,13 @@ impl Sessions {
 
     /// Asks each record's frontend whether its client has ended. Any frontend of the same boot can
     /// prove a guest's exit, so this node and those with a connection are asked about the guests too.
+    /// With `should_search`, so is each host in turn.
     pub fn send_client_checks(
         &self,
         context: &mut Context,
         group: &Group,
         records: &[&ClientRecord],
+        should_search: bool,
     ) {
         if records.is_empty() {
             return;
@@ -289,6 +293,13 @@ impl Sessions {
         let asked_at = context.now - Duration::from_nanos(excess_nanos as u64);
         let mut targets: BTreeMap<NodeId, SessionId> = BTreeMap::new();
         targets.insert(context.id, SessionId { frontend: context.id, ..Default::default() });
+        if should_search {
+            let hosts = &context.directory.get_catalog().hosts;
+            let round = (asked_at.as_nanos() / REFUSAL_DELAY.as_nanos()) as usize;
+            let first_index = round * SEARCHED_HOST_COUNT % hosts.len().max(1);
+            let nodes = hosts.keys().cycle().skip(first_index).take(SEARCHED_HOST_COUNT);
+            targets.extend(nodes.map(|&it| (it, SessionId { frontend: it, ..Default::default() })));
+        }
         // An open session comes last, because it has the best route.
         let recorded = records.iter().map(|it| it.session).filter(|id| *id != SessionId::default());
         targets.extend(recorded.chain(self.list_open()).map(|id| (id.frontend, id)));

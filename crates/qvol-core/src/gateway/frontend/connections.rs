@@ -77,6 +77,16 @@ impl Connections {
     pub fn remove(&mut self, now: Duration, id: ConnectionId, kind: CloseKind) {
         let Some(connection) = self.connections.remove(&id) else { return };
         let has_claim = connection.has_sent_write && !connection.may_write();
+        let NumberedConnection { client, tag, .. } = &connection.identity;
+        if connection.has_sent_write && tag.is_some() {
+            // The other connections of its tag belong to the same writer, which has not left.
+            let others = self.connections.values_mut().filter(|it| !it.is_opening());
+            for other in
+                others.filter(|it| it.identity.client == *client && it.identity.tag == *tag)
+            {
+                other.has_sent_write = true;
+            }
+        }
         let sibling = connection.disconnected_sibling;
         if let Some(departure) = connection.into_departure(kind) {
             if let Some(connection) = sibling {
@@ -106,6 +116,12 @@ impl Connections {
 
     pub fn is_opening(&self, id: ConnectionId) -> bool {
         self.connections.get(&id).is_some_and(Connection::is_opening)
+    }
+
+    /// Whether connection `id` exists, and has not been failed or closed.
+    pub fn is_serving(&self, id: ConnectionId) -> bool {
+        (self.connections.get(&id))
+            .is_some_and(|it| !matches!(it.phase, Phase::Deleted | Phase::Closing))
     }
 
     pub fn may_write(&self, id: ConnectionId) -> bool {
@@ -284,6 +300,19 @@ impl Connections {
         let opening = opening.map(|(id, _)| id).collect();
         self.fail_open_connections(context, queue);
         opening
+    }
+
+    /// A handshake is left to its own lookup.
+    pub fn fail_connection(
+        &mut self,
+        context: &mut Context,
+        queue: &mut RequestQueue,
+        id: ConnectionId,
+    ) {
+        if let Some(connection) = self.connections.get_mut(&id).filter(|it| !it.is_opening()) {
+            (connection.phase, self.is_changed) = (Phase::Deleted, true);
+            queue.fail_connection(context, id, IoError::Deleted);
+        }
     }
 
     /// Fails their present and future requests, because the volume was deleted.

@@ -86,6 +86,19 @@ impl Frontend {
         }
     }
 
+    /// Returns the config of the volume that connection `id` uses, unless all its requests fail.
+    pub fn find_config(&self, id: ConnectionId) -> Option<&VolumeConfig> {
+        let session = self.sessions.get(self.connections.get(&id)?)?;
+        session.connections.is_serving(id).then(|| session.get_config())
+    }
+
+    /// Fails its present and future requests, as after a deletion.
+    pub fn fail_connection(&mut self, context: &mut Context, id: ConnectionId) {
+        if let Some(session) = self.find_session(id) {
+            session.fail_connection(context, id);
+        }
+    }
+
     pub fn has_session(&self, volume: VolumeId) -> bool {
         self.sessions.contains_key(&volume)
     }

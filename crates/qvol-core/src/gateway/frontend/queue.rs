@@ -460,6 +460,13 @@ impl RequestQueue {
         self.writes.iter().any(|(_, sent)| !self.requests.contains_key(sent.piece.request))
     }
 
+    /// Returns when the oldest requests were submitted, and how many of their pieces are unanswered.
+    pub fn find_oldest_pieces(&self) -> Option<(Duration, usize)> {
+        let oldest_at = self.get_oldest_submission()?;
+        let oldest = self.requests.iter().take_while(|(_, it)| it.submitted_at == oldest_at);
+        Some((oldest_at, oldest.map(|(_, request)| request.unanswered_count).sum()))
+    }
+
     pub fn get_oldest_submission(&self) -> Option<Duration> {
         self.requests.get_first().map(|(_, request)| request.submitted_at)
     }

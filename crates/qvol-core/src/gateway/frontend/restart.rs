@@ -5,7 +5,7 @@
 //!
 //! The next and the previous release read these types. Add only fields with `#[serde(default)]`.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,10 @@ impl Frontend {
 
     pub fn has_orphaned_writes(&self) -> bool {
         self.sessions.values().any(Session::has_orphaned_writes)
+    }
+
+    pub fn find_oldest_pieces(&self) -> Option<(Duration, usize)> {
+        self.sessions.values().filter_map(Session::find_oldest_pieces).min()
     }
 
     pub fn has_connection(&self, id: ConnectionId) -> bool {

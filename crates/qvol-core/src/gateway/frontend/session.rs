@@ -95,6 +95,10 @@ impl Session {
         self.queue.has_orphaned_writes()
     }
 
+    pub(super) fn find_oldest_pieces(&self) -> Option<(Duration, usize)> {
+        self.queue.find_oldest_pieces()
+    }
+
     pub(super) fn save(&self) -> SavedSession {
         let [read_count, write_count] = self.queue.get_counts();
         SavedSession {
@@ -551,6 +555,14 @@ impl Session {
         {
             self.send_report(context, report);
         }
+    }
+
+    pub fn fail_connection(&mut self, context: &mut Context, id: ConnectionId) {
+        self.connections.fail_connection(context, &mut self.queue, id);
+    }
+
+    pub fn get_config(&self) -> &VolumeConfig {
+        &self.config
     }
 
     pub fn get_snapshots(&self) -> &SnapshotState {

@@ -63,8 +63,11 @@ struct Checks {
     config_bytes: Option<Vec<u8>>,
     credentials: Credentials,
     fixed_settings: Vec<String>,
-    /// `None` for a process without replicas, which needs no `ok-to-stop`.
-    admin_address: Option<String>,
+    /// The host's own comes first, but may be the setting that the restart corrects. `None` for a
+    /// process without replicas, which needs no `ok-to-stop`.
+    admin_addresses: Option<Vec<String>>,
+    /// Fails if the next program would find another identity in its environment.
+    check_identity: Box<dyn Fn() -> anyhow::Result<()> + Send>,
 }
 
 /// A request that has suspended the host.
@@ -100,9 +103,20 @@ impl Restarter {
             config_bytes: fs::read(&config.path).ok(),
             credentials: credentials.clone(),
             fixed_settings,
-            admin_address: host.map(|it| it.get_admin_address(&credentials.get_identity().name)),
+            admin_addresses: host.map(|it| {
+                let own_address = it.get_admin_address(&credentials.get_identity().name);
+                let mut addresses = config.list_admin_addresses();
+                addresses.retain(|address| *address != own_address);
+                [vec![own_address], addresses].concat()
+            }),
+            check_identity: Box::new(|| Ok(())),
         };
         Ok(Self { checks, predecessor })
+    }
+
+    /// Refuses each restart for which `check` fails.
+    pub fn set_identity_check(&mut self, check: impl Fn() -> anyhow::Result<()> + Send + 'static) {
+        self.checks.check_identity = Box::new(check);
     }
 
     pub fn create_host(&mut self, options: Options) -> anyhow::Result<Host> {
@@ -206,6 +220,8 @@ impl Checks {
         if !is_forced && !self.has_changed(&binary) {
             return Ok(None);
         }
+        (self.check_identity)()
+            .context("the restart would lose the connections; use `systemctl restart`")?;
         self.check_binary(&binary)
             .with_context(|| format!("{} cannot continue this process", binary.display()))?;
         if !is_forced {
@@ -252,8 +268,8 @@ impl Checks {
     }
 
     fn check_stop(&self) -> anyhow::Result<()> {
-        let Some(address) = &self.admin_address else { return Ok(()) };
-        let client = Client::new(vec![address.clone()], self.credentials.build_client_config())?;
+        let Some(addresses) = &self.admin_addresses else { return Ok(()) };
+        let client = Client::new(addresses.clone(), self.credentials.build_client_config())?;
         let name = self.credentials.get_identity().name;
         let verdict =
             client.check_stop(&HostSelection { nodes: vec![name.clone()], rack: None })?;

@@ -27,6 +27,8 @@ use crate::{
 
 /// How long the status reports a plain TCP connection that was closed for lack of a `+TAG`.
 const UNTAGGED_WRITER_RETENTION: Duration = Duration::from_secs(600);
+/// Outlasts the next attempt of a command's caller.
+const READER_HOLD_TIME: Duration = Duration::from_secs(1);
 
 /// An admission or a claim that the rules have refused in this pass.
 struct BlockedRequest<'a> {
@@ -59,6 +61,8 @@ pub(super) struct WriterRole {
     awaited_successor: Option<(GuestName, Duration)>,
     check_backoff: Backoff,
     untagged_writer: Option<(IpAddr, Duration)>,
+    /// Until then the tools' records stay as they are, and the handshakes that need one wait.
+    readers_held_until: Duration,
 }
 
 impl WriterRole {
@@ -71,6 +75,7 @@ impl WriterRole {
             awaited_successor: None,
             check_backoff: Backoff::default(),
             untagged_writer: None,
+            readers_held_until: Duration::ZERO,
         }
     }
 
@@ -83,6 +88,16 @@ impl WriterRole {
     pub fn find_untagged_writer(&self, context: &Context) -> Option<IpAddr> {
         let (address, closed_at) = self.untagged_writer?;
         (context.get_elapsed(closed_at) < UNTAGGED_WRITER_RETENTION).then_some(address)
+    }
+
+    /// A command must be the next config after the one that its caller has read. Each reader's record
+    /// is a config too, so readers that reconnect in a loop would fail every attempt.
+    pub fn hold_readers(&mut self, now: Duration) {
+        self.readers_held_until = now + READER_HOLD_TIME;
+    }
+
+    pub fn release_readers(&mut self) {
+        self.readers_held_until = Duration::ZERO;
     }
 
     pub fn has_pending_input(&self) -> bool {
@@ -248,7 +263,9 @@ impl WriterRole {
                 blocked.extend(apply_requests(context, sessions, &mut change, *session, report));
             }
             let mut next = self.finish_change(state, change).unwrap_or_else(|| state.clone());
-            for (session, report, _) in &reports {
+            for (session, report, _) in
+                reports.iter().filter(|_| context.now >= self.readers_held_until)
+            {
                 let is_live = |other| sessions.is_live(context.now, other);
                 update_tool_readers(&mut next, *session, report, is_live);
             }
@@ -349,7 +366,16 @@ impl WriterRole {
         if !records.is_empty() && self.check_backoff.try_attempt(now, interval) {
             // These block nobody, so they cause no check of their own.
             records.extend(state.former_holders.iter().filter(is_due));
-            sessions.send_client_checks(context, group, &records);
+            // A guest may have died with its own `qvol attach`, whose machine's node no record names.
+            let should_search =
+                self.waiters.values().any(|Waiter { since, blocker, blocker_state }| {
+                    blocker.client.is_guest()
+                        && !blocker.client.is_remote()
+                        && blocker.session.frontend.is_frontend()
+                        && blocker_state.is_none()
+                        && now >= *since + REFUSAL_DELAY * 2
+                });
+            sessions.send_client_checks(context, group, &records, should_search);
         }
     }
 }

@@ -35,8 +35,8 @@ def guest_beside_burst_of_other_volume():
             guest.send_request(WRITE, index * BLOCK_SIZE, b"x" * BLOCK_SIZE)
         while not stop_event.is_set():
             start_time, reply = time.monotonic(), guest.receive_reply()
-            gaps.append(time.monotonic() - start_time)
             guest.send_request(WRITE, reply.cookie % 64 * BLOCK_SIZE, b"x" * BLOCK_SIZE)
+            gaps.append(time.monotonic() - start_time)
 
     thread = start_thread(write_until_stopped)
     time.sleep(2)

@@ -312,7 +312,7 @@ async fn clone_snapshot(
             service.create_volumes(request, scope, tenant, Some((image.into(), sample))).await?;
     }
     // The publication's view of the holders is seconds old. If one has failed since, another host takes its place.
-    if !outcomes.is_empty() && outcomes.iter().all(lacks_holders) {
+    if !outcomes.is_empty() && outcomes.iter().all(CreateOutcome::lacks_holders) {
         let (holder_count, holders) = (count_holders(&progress), progress.holders);
         progress = service.prepare_image(&source, &nodes, clone_count, holder_count + 1).await?;
         if progress.image.is_none() || progress.holders.iter().any(|it| !holders.contains(it)) {
@@ -323,6 +323,9 @@ async fn clone_snapshot(
     Ok(Json(CloneReport { publication, outcomes }))
 }
 
-fn lacks_holders(outcome: &CreateOutcome) -> bool {
-    outcome.error.as_ref().is_some_and(|it| it.message.contains(qvol_catalog::IMAGE_REQUIREMENT))
+impl CreateOutcome {
+    /// Whether the clone was not created, because too few of its image's holders could take it.
+    pub fn lacks_holders(&self) -> bool {
+        self.error.as_ref().is_some_and(|it| it.message.contains(qvol_catalog::IMAGE_REQUIREMENT))
+    }
 }

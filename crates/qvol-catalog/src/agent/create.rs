@@ -114,10 +114,10 @@ pub(super) async fn place_volume(
         check_surveyed_hosts(context).await?;
     }
 
-    // Unlike a host, an image that has been freed does not return.
+    // Only the caller can give an image another holder. A shortage of hosts ends by itself.
     if spec.image.is_some() && !is_first_attempt(context, intent) {
         let placement = context.surveyor.state.borrow().check_placement(spec);
-        if let Err(cause) = placement {
+        if let Some(cause) = placement.err().filter(|it| it.contains(crate::IMAGE_REQUIREMENT)) {
             let message = format!("cannot place clone {}: {cause}. Clone it again", spec.name);
             return remove_intent(context, intent, Err(IntentError::Refused(message))).await;
         }

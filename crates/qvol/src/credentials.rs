@@ -44,7 +44,8 @@ pub fn connect_client(config: &Config) -> anyhow::Result<Client> {
     }
     // The CA's machine may run no node, and its `seeds` may all be retired.
     let issued = open_authority(config).ok().and_then(|authority| authority.list_issued().ok());
-    for (identity, _) in issued.into_iter().flatten().filter(|(it, _)| it.role == Role::Host) {
+    let identities = issued.into_iter().flatten().map(|certificate| certificate.identity);
+    for identity in identities.filter(|identity| identity.role == Role::Host) {
         let address = config.get_node(&identity.name).get_admin_address(&identity.name);
         if !addresses.contains(&address) {
             addresses.push(address);

@@ -31,12 +31,22 @@ pub struct Authority {
     name: String,
     issuer: Issuer<'static, KeyPair>,
     bundle: String,
+    /// The names of the CAs in `bundle`.
+    trusted_names: Vec<String>,
     is_newest: bool,
     expiry: OffsetDateTime,
     certificate_lifetime: Duration,
     generation: u32,
     tenant: Option<TenantId>,
     issued_directory: PathBuf,
+}
+
+pub struct IssuedCertificate {
+    pub identity: Identity,
+    pub serial: String,
+    /// A rotation has ended the trust in its CA.
+    pub is_withdrawn: bool,
+    pub is_expired: bool,
 }
 
 impl Authority {
@@ -74,6 +84,9 @@ impl Authority {
             name: identity::parse_authority_name(&certificate).map_err(reject_bundle)?,
             issuer: Issuer::from_ca_cert_der(&certificate, key)?,
             bundle: files::read_text(&bundle_path)?,
+            trusted_names: (certificates.iter().map(|der| identity::parse_authority_name(der)))
+                .collect::<Result<_, _>>()
+                .map_err(reject_bundle)?,
             is_newest: certificates.first() == Some(&certificate),
             expiry,
             certificate_lifetime: CERTIFICATE_LIFETIME,
@@ -124,8 +137,8 @@ impl Authority {
         self.issued_directory.clone_from(&other.issued_directory);
     }
 
-    /// Returns the subject and the serial of each certificate that this CA has issued.
-    pub fn list_issued(&self) -> Result<Vec<(Identity, String)>, CredentialsError> {
+    /// Returns each certificate that this CA or a predecessor has issued.
+    pub fn list_issued(&self) -> Result<Vec<IssuedCertificate>, CredentialsError> {
         let path = &self.issued_directory;
         let build_error =
             |error| CredentialsError::Io { action: "read", path: path.clone(), error };
@@ -139,7 +152,12 @@ impl Authority {
             if path.extension().is_some_and(|extension| extension == "pem") {
                 let leaf = identity::parse_certificate(&files::read_certificates(&path)?[0])
                     .map_err(|reason| CredentialsError::invalid_file(&path, reason))?;
-                certificates.push((leaf.identity, leaf.serial));
+                certificates.push(IssuedCertificate {
+                    is_withdrawn: !self.trusted_names.contains(&leaf.authority),
+                    is_expired: leaf.expiry < std::time::SystemTime::now(),
+                    identity: leaf.identity,
+                    serial: leaf.serial,
+                });
             }
         }
         Ok(certificates)

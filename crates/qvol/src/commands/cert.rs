@@ -96,7 +96,7 @@ impl CertCommand {
             Self::Revoke { serial, output } => {
                 connect_client(config)?.revoke_certificate(&serial)?;
                 let issued = open_authority(config).ok().and_then(|it| it.list_issued().ok());
-                if issued.is_some_and(|issued| issued.iter().all(|(_, other)| *other != serial)) {
+                if issued.is_some_and(|issued| issued.iter().all(|other| other.serial != serial)) {
                     print_warning(format_args!(
                         "`qvol cert list` has no serial {serial}. Unless a release before 0.3.0 issued it, it is mistyped, and the intended certificate is still valid."
                     ));
@@ -116,25 +116,34 @@ struct IssuedCertificate {
     name: String,
     serial: String,
     is_revoked: bool,
+    state: &'static str,
     tenant: Option<String>,
 }
 
 fn list_certificates(config: &Config, output: Output) -> anyhow::Result<()> {
     let issued = open_authority(config)?.list_issued()?;
     let policy = connect_client(config)?.get_policy()?;
-    let mut certificates =
-        Vec::from_iter(issued.into_iter().map(|(identity, serial)| IssuedCertificate {
-            is_revoked: find_revocation(&policy, &identity, &serial).is_some(),
+    let mut certificates = Vec::from_iter(issued.into_iter().map(|issued| {
+        let identity = issued.identity;
+        let is_revoked = find_revocation(&policy, &identity, &issued.serial).is_some();
+        IssuedCertificate {
+            state: match (is_revoked, issued.is_withdrawn, issued.is_expired) {
+                (true, ..) => "revoked",
+                (_, true, _) => "withdrawn",
+                (.., true) => "expired",
+                _ => "valid",
+            },
+            is_revoked,
             role: identity.role.as_str(),
             tenant: identity.tenant.map(|id| policy.format_tenant(id)),
             name: identity.name,
-            serial,
-        }));
+            serial: issued.serial,
+        }
+    }));
     certificates.sort();
     output.print_report(&certificates, |certificates| {
         let rows = certificates.iter().map(|it| {
-            let state = if it.is_revoked { "revoked" } else { "valid" };
-            [it.role, &it.name, &it.serial, state, it.tenant.as_deref().unwrap_or("-")]
+            [it.role, &it.name, &it.serial, it.state, it.tenant.as_deref().unwrap_or("-")]
                 .map(String::from)
         });
         format_table(["ROLE", "NAME", "SERIAL", "STATE", "TENANT"], rows)

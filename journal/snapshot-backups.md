@@ -20,6 +20,21 @@ A failed `aio_read` leaves the exit code of `qemu-io` at 0, so the export fails 
 A backing file's name proves nothing, and an untrusted image can name any file. The snapshot ids are therefore in the file, as names of empty bitmaps, which `qemu-img`
 can write and list. An import follows a name only within the directory, and only to the recorded id.
 
+## Checksums
+
+Labels survive any write, so they say nothing about the data.
+
+| Option | Result |
+|---|---|
+| An enabled bitmap that a write dirties | `qemu-img info` does not show it, and damage sets no bit |
+| A checksum of each file | Breaks with `qemu-img rebase` and `commit`, and fails a restore for damage in overwritten blocks |
+| A sum of the hashes of the disk's nonzero blocks, in the newest file | Chosen. It covers the tables, the chain's order and qvol's own reader. An incremental export subtracts the replaced blocks, and adds its own |
+
+The hash is XXH3 with the block's offset as its seed. It detects accidents, not forgery.
+
+QEMU opens a chain in quadratic time, and crashes near 900 files. So qvol reads the tables of exports itself, 1 GiB of the disk at a time, and writes through `qemu-nbd`.
+QEMU still writes every export, and reads every other image.
+
 ## Unfinished imports
 
 Volumes cannot be renamed, and a new config field would change the protocol. A reserved snapshot name serves as the mark: it is replicated, and deleting it is one

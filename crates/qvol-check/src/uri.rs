@@ -26,6 +26,12 @@ pub struct NbdUri {
 }
 
 impl NbdUri {
+    /// The default export of the server at `socket`.
+    pub fn from_socket(socket: PathBuf) -> Self {
+        let text = format!("nbd+unix:///?socket={}", socket.display());
+        Self { text, address: Address::Unix(socket), export_name: String::new() }
+    }
+
     /// The export name without its `:VOLUME_ID`, `+TAG` and `@CLIENT_ID`.
     pub fn get_volume_name(&self) -> &str {
         self.export_name.split_once([':', '+', '@']).map_or(&self.export_name, |(name, _)| name)

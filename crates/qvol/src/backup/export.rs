@@ -1,18 +1,22 @@
 //! Writes a snapshot, or its changes since an earlier one, to a qcow2 file.
 
 use std::{
-    cmp::Reverse,
+    ffi::OsString,
     fs::{self, File},
-    path::{Path, PathBuf},
+    io::ErrorKind,
+    path::Path,
     process::Command,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use qvol_admin::{ApiError, ChangedExtent, Client, Endpoint, SnapshotReport};
 use serde_json::json;
+use tempfile::NamedTempFile;
 
 use super::{
-    image::{BASE_LABEL, INCOMPLETE_LABEL, Image, PARTIAL_SUFFIX, SNAPSHOT_LABEL},
+    chain::{Chain, MAX_FILE_COUNT},
+    labels::{Labels, PARTIAL_SUFFIX, is_partial_path},
+    qcow2::Qcow2File,
     tools::Tools,
 };
 use crate::commands::admin::*;
@@ -20,7 +24,6 @@ use crate::commands::admin::*;
 /// The largest image whose tables, with clusters of 4 KiB, stay well within QEMU's limits.
 const MAX_SMALL_CLUSTER_IMAGE_BYTES: u64 = 4 << 40;
 const MAX_READ_BYTES: u64 = 1 << 20;
-const MAX_ZERO_BYTES: u64 = 1 << 30;
 const READ_QUEUE_DEPTH: usize = 32;
 /// The requests of one `qemu-io` process, which must fit in its arguments.
 const BATCH_REQUEST_COUNT: usize = 2048;
@@ -32,20 +35,43 @@ pub struct Export<'a> {
     pub base: Option<&'a SnapshotReport>,
 }
 
+/// An export whose data has been read, and is that of its snapshot.
+struct VerifiedExport<'a> {
+    name: OsString,
+    chain: Chain<'a>,
+    checksum: u64,
+}
+
 impl Export<'_> {
-    /// `path` appears only once it is whole and durable. Succeeds if it is this export already.
-    pub fn write_file(&self, path: &Path, output: Output) -> anyhow::Result<()> {
+    /// `path` appears only once it is whole and durable, and an import accepts it. Succeeds if it is this
+    /// export already.
+    pub fn write_file(&self, path: &Path) -> anyhow::Result<()> {
         let (tools, path) = (Tools::new()?, std::path::absolute(path)?);
         let directory = path.parent().context("the path has no directory")?;
-        let label = if self.snapshot.is_incomplete { INCOMPLETE_LABEL } else { SNAPSHOT_LABEL };
+        if is_partial_path(&path)
+            || super::import::get_named_format(&path).is_some_and(|it| it != "qcow2")
+        {
+            return Err(
+                ApiError::invalid("the suffix does not fit a qcow2 file; use .qcow2").into()
+            );
+        }
+        let (id, is_incomplete) = (self.snapshot.id, self.snapshot.is_incomplete);
+        let labels = Labels {
+            snapshot: (!is_incomplete).then_some(id),
+            incomplete_snapshot: is_incomplete.then_some(id),
+            base: self.base.map(|base| base.id),
+            checksum: None,
+        };
+        let refuse = |error| match tools.check_interruption() {
+            Ok(()) => ApiError::refused(format!("{error:#}")).into(),
+            Err(interruption) => interruption,
+        };
         if path.symlink_metadata().is_ok() {
-            let labels = Image::inspect_backup(&tools, &path)
-                .map(|image| (image.find_label(label), image.find_label(BASE_LABEL)));
-            if labels != Some((Some(self.snapshot.id), self.base.map(|base| base.id))) {
-                return Err(ApiError::refused("the file exists, and is not this export").into());
-            }
+            self.check_existing_file(&tools, &path, labels).map_err(refuse)?;
             return Ok(File::open(directory)?.sync_all()?);
         }
+        let base_export = self.base.map(|base| self.find_export(&tools, directory, base));
+        let base_export = base_export.transpose().map_err(refuse)?;
         let file = tempfile::Builder::new().suffix(PARTIAL_SUFFIX).tempfile_in(directory)?;
         let partial_path = file.path().to_str().context("the path is not UTF-8")?;
         // The file tracks changes and holes in units of 4 KiB, as the volume does.
@@ -61,12 +87,12 @@ impl Export<'_> {
             &partial_path,
             &size_bytes.to_string(),
         ])?;
-        if let Some(base) = self.base {
-            let backing_name = choose_backing_name(&tools, directory, &path, base, output)?;
-            self.copy_changes(&tools, base, partial_path)?;
+        let open_partial = || Qcow2File::open(file.path())?.context("qemu-img wrote no qcow2 file");
+        let checksum = if let Some((base, mut base_export)) = self.base.zip(base_export) {
+            self.copy_changes(&tools, base, &mut base_export.chain, partial_path)?;
             // QEMU takes the text before a colon for a protocol, unless it has a slash.
-            let has_colon = backing_name.as_os_str().as_encoded_bytes().contains(&b':');
-            let backing_name = Path::new(if has_colon { "." } else { "" }).join(backing_name);
+            let has_colon = base_export.name.as_encoded_bytes().contains(&b':');
+            let backing_name = Path::new(if has_colon { "." } else { "" }).join(base_export.name);
             tools.run_qemu_img(&[
                 &"rebase",
                 &"-u",
@@ -76,41 +102,148 @@ impl Export<'_> {
                 &backing_name,
                 &partial_path,
             ])?;
-            add_label(&tools, partial_path, BASE_LABEL, base)?;
+            base_export.chain.update_checksum(base_export.checksum, &open_partial()?)?
         } else {
-            let (objects, source) = self.build_source_options();
-            let source = format!("json:{}", json!({ "driver": "raw", "file": source }));
+            let (objects, source) = self.build_source_name(self.snapshot);
             let mut arguments: Vec<&dyn AsRef<_>> = vec![&"-Oqcow2", &source, &partial_path];
             arguments.splice(..0, objects.iter().map(|object| object as _));
             tools.convert_image(&arguments, size_bytes)?;
+            Chain::open_unlabelled(&tools, open_partial()?).read_disk(|_, _| Ok(()))?
+        };
+        for name in (Labels { checksum: Some(checksum), ..labels }).list_bitmap_names() {
+            let options = ["bitmap", "-fqcow2", "--add", "-g1G", "--disable", partial_path, &name];
+            tools.run_command(Command::new("qemu-img").args(options), |_| {})?;
         }
-        add_label(&tools, partial_path, label, self.snapshot)?;
         file.as_file().sync_all()?;
         tools.check_interruption()?;
-        file.persist_noclobber(&path)?;
+        persist_file(file, &path)?;
         Ok(File::open(directory)?.sync_all()?)
     }
 
-    fn build_source_options(&self) -> (Vec<String>, serde_json::Value) {
-        let (volume, snapshot) = (self.snapshot.to_volume_selector(), self.snapshot.to_selector());
+    fn check_existing_file(
+        &self,
+        tools: &Tools,
+        path: &Path,
+        labels: Labels,
+    ) -> anyhow::Result<()> {
+        let is_expected = |actual| Labels { checksum: None, ..actual } == labels;
+        let file = open_export(&path.canonicalize()?, is_expected);
+        let file = file.context("the file exists, and is not this export")?;
+        let result = self.verify_export(tools, file, self.snapshot);
+        result.map(drop).context("the file exists, and cannot be restored; delete or rename it")
+    }
+
+    /// Returns the one intact export of `base` in `directory`.
+    fn find_export<'a>(
+        &self,
+        tools: &'a Tools,
+        directory: &Path,
+        base: &SnapshotReport,
+    ) -> anyhow::Result<VerifiedExport<'a>> {
+        let (mut found, mut last_error) = (None::<VerifiedExport>, None);
+        for entry in fs::read_dir(directory)? {
+            let is_base = |labels: Labels| labels.snapshot == Some(base.id);
+            let Some(file) = open_export(&entry?.path(), is_base) else { continue };
+            match (self.verify_export(tools, file, base), &found) {
+                (Ok(export), None) => found = Some(export),
+                // Either could be a temporary copy.
+                (Ok(export), Some(other)) => bail!(
+                    "{:?} and {:?} are both exports of {}; move one to another directory",
+                    export.name,
+                    other.name,
+                    base.name
+                ),
+                (Err(error), _) => last_error = Some(error),
+            }
+        }
+        let Some(export) = found else {
+            let cause = last_error.map_or(String::new(), |error| format!(" ({error:#})"));
+            bail!(
+                "{} holds no intact export of {}{cause}. Omit --from, or first export {} there",
+                directory.display(),
+                base.to_selector(),
+                base.name
+            );
+        };
+        ensure!(
+            export.chain.count_files() < MAX_FILE_COUNT,
+            "the chain of {:?} has {MAX_FILE_COUNT} files, which is the limit; omit --from",
+            export.name
+        );
+        Ok(export)
+    }
+
+    /// Reads `file` as an import does.
+    fn verify_export<'a>(
+        &self,
+        tools: &'a Tools,
+        file: Qcow2File,
+        snapshot: &SnapshotReport,
+    ) -> anyhow::Result<VerifiedExport<'a>> {
+        let path = file.path.clone();
+        let mut chain = Chain::open(tools, file, false)?;
+        let checksum = chain.read_disk(|_, _| Ok(()))?;
+        if chain.labels.checksum.is_none() {
+            let (objects, source) = self.build_source_name(snapshot);
+            let mut command = Command::new("qemu-img");
+            command.args(["compare", "-fqcow2"]).args(objects).arg(&path).arg(source);
+            let context = || format!("{} has no checksum, and fails a comparison", path.display());
+            tools.run_command(&mut command, |_| {}).with_context(context)?;
+            ensure!(chain.get_size() == snapshot.size_bytes, context());
+        }
+        Ok(VerifiedExport { name: path.file_name().unwrap_or_default().into(), chain, checksum })
+    }
+
+    fn build_source_options(&self, snapshot: &SnapshotReport) -> (Vec<String>, serde_json::Value) {
+        let (volume, snapshot) = (snapshot.to_volume_selector(), snapshot.to_selector());
         self.endpoint.build_qemu_tool_options(&format!("{volume}/{snapshot}"))
     }
 
-    fn copy_changes(&self, tools: &Tools, base: &SnapshotReport, path: &str) -> anyhow::Result<()> {
+    fn build_source_name(&self, snapshot: &SnapshotReport) -> (Vec<String>, String) {
+        let (objects, source) = self.build_source_options(snapshot);
+        (objects, format!("json:{}", json!({ "driver": "raw", "file": source })))
+    }
+
+    fn copy_changes(
+        &self,
+        tools: &Tools,
+        base: &SnapshotReport,
+        base_chain: &mut Chain,
+        path: &str,
+    ) -> anyhow::Result<()> {
         let bar = create_progress_bar(self.snapshot.size_bytes, "{percent}%")?;
+        let mut batch = Vec::new();
+        let mut add_request = |request: ChangedExtent| {
+            if batch.len() == BATCH_REQUEST_COUNT {
+                bar.set_position(request.offset);
+                self.copy_extents(tools, &std::mem::take(&mut batch), path)?;
+            }
+            batch.push(request);
+            Ok(())
+        };
         let mut next_offset = Some(0);
         while let Some(offset) = next_offset {
             tools.check_interruption()?;
             let page = self.client.list_changes(self.snapshot, base, offset)?;
-            let requests = Vec::from_iter(page.extents.into_iter().flat_map(split_extent));
-            for batch in requests.chunks(BATCH_REQUEST_COUNT) {
-                bar.set_position(batch[0].offset);
-                self.copy_extents(tools, batch, path)?;
+            for extent @ ChangedExtent { offset, length, is_zero } in page.extents {
+                let end = offset + length;
+                if is_zero {
+                    // The trim of a hole would only add tables.
+                    base_chain.visit_allocated(offset..end, |part| {
+                        let length = part.end - part.start;
+                        add_request(ChangedExtent { offset: part.start, length, ..extent })
+                    })?;
+                } else {
+                    (offset..end).step_by(MAX_READ_BYTES as usize).try_for_each(|offset| {
+                        let length = MAX_READ_BYTES.min(end - offset);
+                        add_request(ChangedExtent { offset, length, ..extent })
+                    })?;
+                }
             }
             next_offset = page.next_offset;
         }
         bar.finish_and_clear();
-        Ok(())
+        self.copy_extents(tools, &batch, path)
     }
 
     /// With the snapshot as the backing file and copy-on-read, reading an extent copies it.
@@ -120,7 +253,7 @@ impl Export<'_> {
         extents: &[ChangedExtent],
         path: &str,
     ) -> anyhow::Result<()> {
-        let (objects, source) = self.build_source_options();
+        let (objects, source) = self.build_source_options(self.snapshot);
         let file = json!({ "driver": "file", "filename": path });
         let image = json!({ "driver": "qcow2", "file": file, "backing": source });
         let mut command = Command::new("qemu-io");
@@ -141,67 +274,18 @@ impl Export<'_> {
     }
 }
 
-fn split_extent(extent: ChangedExtent) -> impl Iterator<Item = ChangedExtent> {
-    let max_length = if extent.is_zero { MAX_ZERO_BYTES } else { MAX_READ_BYTES };
-    let end = extent.offset + extent.length;
-    (extent.offset..end).step_by(max_length as usize).map(move |offset| ChangedExtent {
-        offset,
-        length: max_length.min(end - offset),
-        ..extent
-    })
+/// Returns `None` unless `path` is a regular file, and a finished export with the expected labels.
+fn open_export(path: &Path, is_expected: impl Fn(Labels) -> bool) -> Option<Qcow2File> {
+    let is_candidate = !is_partial_path(path) && path.symlink_metadata().ok()?.is_file();
+    let file = is_candidate.then(|| Qcow2File::open(path))?.ok()??;
+    is_expected(Labels::parse(&file).ok()??).then_some(file)
 }
 
-fn add_label(
-    tools: &Tools,
-    path: &str,
-    prefix: &str,
-    snapshot: &SnapshotReport,
-) -> anyhow::Result<()> {
-    let name = format!("{prefix}{}", snapshot.id);
-    tools
-        .run_qemu_img(&[&"bitmap", &"-fqcow2", &"--add", &"-g1G", &"--disable", &path, &name])
-        .map(drop)
-}
-
-/// Returns the name of the backing file for `path`, which is in `directory`. QEMU checks no labels,
-/// so that name must not belong to any file but the export of `base`.
-fn choose_backing_name(
-    tools: &Tools,
-    directory: &Path,
-    path: &Path,
-    base: &SnapshotReport,
-    output: Output,
-) -> anyhow::Result<PathBuf> {
-    if let Some(name) = find_export(tools, directory, base)? {
-        return Ok(name);
+/// Replaces no file. Without `RENAME_NOREPLACE` and hard links, as on exFAT over FUSE, that is not atomic.
+fn persist_file(file: NamedTempFile, path: &Path) -> anyhow::Result<()> {
+    let Err(failure) = file.persist_noclobber(path) else { return Ok(()) };
+    if !path.symlink_metadata().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+        return Err(failure.into());
     }
-    tools.check_interruption()?;
-    let name = format!("{}.qcow2", base.name);
-    let cause = format!("{} holds no export of {}", directory.display(), base.to_selector());
-    let backing_path = directory.join(&name);
-    if backing_path == path || backing_path.symlink_metadata().is_ok() {
-        let message = format!(
-            "{cause}, and {name} would be the wrong backing file. Export {} first under another \
-             name, or omit --from",
-            base.name
-        );
-        return Err(ApiError::refused(message).into());
-    }
-    output.print_notice(format_args!("warning: {cause}; a restore needs it there as {name}"));
-    Ok(name.into())
-}
-
-/// Returns the name of the newest export of `snapshot` in `directory`.
-fn find_export(
-    tools: &Tools,
-    directory: &Path,
-    snapshot: &SnapshotReport,
-) -> anyhow::Result<Option<PathBuf>> {
-    let mut entries = Vec::from_iter(fs::read_dir(directory)?.flatten());
-    entries.sort_by_cached_key(|entry| Reverse(entry.metadata().and_then(|it| it.modified()).ok()));
-    let is_export = |entry: &&fs::DirEntry| {
-        Image::inspect_backup(tools, &entry.path())
-            .is_some_and(|image| image.find_label(SNAPSHOT_LABEL) == Some(snapshot.id))
-    };
-    Ok(entries.iter().find(is_export).map(|entry| entry.file_name().into()))
+    Ok(failure.file.persist(path).map(drop)?)
 }

@@ -1,31 +1,30 @@
-//! What an image file says about itself, and which other files it may make an import read.
+//! Checks an image that is no export, and so has no checksum, before QEMU reads it.
 
 use std::{
     fs::File,
     io::{Read, Seek, SeekFrom},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    process::Command,
 };
 
-use anyhow::{Context, ensure};
-use qvol_core::SnapshotId;
-use serde_json::Value;
+use anyhow::{Context, bail, ensure};
+use serde::Deserialize;
+use serde_json::{Value, json};
 
-use super::tools::Tools;
+use super::{
+    qcow2::{Content, Qcow2File, describe_damage},
+    tools::Tools,
+};
 
-/// An export records its snapshot and its base in the names of two empty qcow2 bitmaps.
-pub const SNAPSHOT_LABEL: &str = "qvol-snapshot-";
-pub const BASE_LABEL: &str = "qvol-base-";
-/// Replaces [`SNAPSHOT_LABEL`] for an incomplete snapshot, which has the id of the original volume's
-/// snapshot, but may lack its writes.
-pub const INCOMPLETE_LABEL: &str = "qvol-incomplete-";
-/// Of the file that an export is still writing.
-pub const PARTIAL_SUFFIX: &str = ".qvol-partial";
-const MAX_CHAIN_LENGTH: usize = 1000;
-/// The most that QEMU reads to probe a format.
-const PROBE_BYTES: u64 = 2048;
-/// `qemu-img check` has found no error, has found only leaked clusters, or has no check for the format.
-const USABLE_CHECK_CODES: [i32; 3] = [0, 3, 63];
-const QCOW_MAGIC: &[u8] = b"QFI\xfb";
+/// `qemu-img check` has found nothing, or has no check for the format.
+const USABLE_CHECK_CODES: [i32; 2] = [0, 63];
+const VHD_FOOTER_BYTES: usize = 512;
+const VHD_MAGIC: &[u8] = b"conectix";
+const VHD_FIXED_TYPE: u8 = 2;
+const VHD_DYNAMIC_TYPE: u8 = 3;
+/// The `parentCID` of a VMDK file that is no delta.
+const VMDK_NO_PARENT: u64 = 0xffff_ffff;
 
 pub struct Image {
     /// Absolute, so that QEMU takes no part of it for a protocol or an option.
@@ -35,131 +34,197 @@ pub struct Image {
     info: Value,
 }
 
-/// Whether `qemu-img info` may open other files, under names from this one. `format` is `None` if
-/// QEMU probes it.
-fn has_external_data(header: &[u8], format: Option<&str>) -> bool {
-    let may_be = |name| format.is_none_or(|format| format == name);
-    let has_data_file = header.starts_with(QCOW_MAGIC)
-        && header.get(7).is_some_and(|version| *version >= 3)
-        && header.get(79).is_some_and(|incompatible_features| incompatible_features & 4 != 0);
-    // A sparse VMDK file without capacity is, like a text file, only a list of other files.
-    let is_descriptor = match header.strip_prefix(b"KDMV") {
-        Some(fields) => fields.get(8..16).is_none_or(|capacity| capacity == [0; 8]),
-        None if format.is_some() => true,
-        None => (header.split(|byte| *byte == b'\n'))
-            .find(|line| !line.starts_with(b"#") && !line.trim_ascii().is_empty())
-            .is_some_and(|line| line.starts_with(b"version=")),
-    };
-    (may_be("qcow2") && has_data_file) || (may_be("vmdk") && is_descriptor)
+/// An entry of `qemu-img map`.
+#[derive(Deserialize)]
+struct MappedExtent {
+    start: u64,
+    length: u64,
+    depth: u32,
+    offset: Option<u64>,
+}
+
+pub fn describe_reference(path: &Path, backing_name: &Path) -> String {
+    format!(
+        "{} names the backing file {backing_name:?}, which could be any on this machine. Pass \
+         --trust-references if you trust its author",
+        path.display()
+    )
+}
+
+/// Whether `qemu-img info` may open other files, under names from this one.
+fn has_external_data(path: &Path, format: &str) -> anyhow::Result<bool> {
+    let mut header = Vec::new();
+    (File::open(path).and_then(|file| file.take(20).read_to_end(&mut header)))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(match format {
+        "qcow2" => Qcow2File::open(path)?.is_some_and(|file| file.has_data_file()),
+        // A sparse VMDK file without capacity is, like a text file, only a list of other files.
+        "vmdk" => !header.starts_with(b"KDMV") || header.get(12..).is_none_or(|it| it == [0; 8]),
+        _ => false,
+    })
+}
+
+/// Runs `qemu-img check` on this file alone. Leaked clusters fail it, because a lost table leaves those.
+pub fn check_tables(
+    tools: &Tools,
+    path: &Path,
+    format: &str,
+    has_backing_file: bool,
+) -> anyhow::Result<()> {
+    let mut command = Command::new("qemu-img");
+    command.args(["check", "-q", "-f", format]);
+    if has_backing_file {
+        let file = json!({ "filename": path.to_str().context("the path is not UTF-8")? });
+        command.arg(format!("json:{}", json!({ "file": file, "backing": null })));
+    } else {
+        command.arg(path);
+    }
+    let result = tools.run_command_with_codes(&mut command, &USABLE_CHECK_CODES, |_| {});
+    tools.check_interruption()?;
+    result.map(drop).with_context(|| format!("{}; see `qemu-img check`", describe_damage(path)))
+}
+
+fn get_file_size(path: &Path) -> anyhow::Result<u64> {
+    // The metadata of a block device has no size.
+    (File::open(path).and_then(|mut file| file.seek(SeekFrom::End(0))))
+        .with_context(|| format!("cannot read {}", path.display()))
 }
 
 impl Image {
-    /// Opens no other file unless `is_trusted`.
-    pub fn inspect(
+    /// Opens no other file unless `is_trusted`, and otherwise checks the backing files too.
+    pub fn open(
         tools: &Tools,
         path: &Path,
-        format: Option<&str>,
+        format: &str,
         is_trusted: bool,
     ) -> anyhow::Result<Self> {
-        let path = std::path::absolute(path)?;
-        let name = path.display();
         ensure!(
-            !path.as_os_str().as_encoded_bytes().ends_with(PARTIAL_SUFFIX.as_bytes()),
-            "{name} is the remainder of an interrupted export"
+            is_trusted || !has_external_data(path, format)?,
+            "{} is damaged, or keeps its data in other files, which could be any on this machine. \
+             Pass --trust-references if you trust its author",
+            path.display()
         );
-        let mut header = Vec::new();
-        (File::open(&path).and_then(|file| file.take(PROBE_BYTES).read_to_end(&mut header)))
-            .with_context(|| format!("cannot read {name}"))?;
-        ensure!(
-            is_trusted || !has_external_data(&header, format),
-            "{name} keeps its data in other files, which could be any on this machine. Pass \
-             --trust-references if you trust its author, or --format raw if it is a raw disk"
-        );
-        let mut command = std::process::Command::new("qemu-img");
-        command.args(["info", "--output=json"]).args(format.map(|it| format!("-f{it}"))).arg(&path);
-        let info: Value = serde_json::from_str(&tools.run_command(&mut command, |_| {})?)?;
+        let mut command = Command::new("qemu-img");
+        command.args(["info", "--output=json", "-f", format]);
+        command.args(is_trusted.then_some("--backing-chain")).arg(path);
+        let infos = match serde_json::from_str(&tools.run_command(&mut command, |_| {})?)? {
+            Value::Array(infos) => infos,
+            info => vec![info],
+        };
+        let mut images = infos.into_iter().map(Self::parse_info);
+        let image = images.next().context("qemu-img reported no file")??;
+        let image = Self { path: path.to_owned(), ..image };
+        if let Some(name) = image.get_backing_name().filter(|_| !is_trusted) {
+            bail!(describe_reference(path, name));
+        }
+        image.check_structure(tools)?;
+        for backing in images {
+            // The others are URLs.
+            Some(backing?)
+                .filter(|it| it.path.exists())
+                .map(|it| it.check_structure(tools))
+                .transpose()?;
+        }
+        Ok(image)
+    }
+
+    fn parse_info(info: Value) -> anyhow::Result<Self> {
+        let path = info["filename"].as_str().context("qemu-img reported no name")?.into();
         let format = info["format"].as_str().context("qemu-img reported no format")?.to_owned();
         let size_bytes = info["virtual-size"].as_u64().context("qemu-img reported no size")?;
         Ok(Self { path, format, size_bytes, info })
     }
 
-    /// Returns `None` unless `path` is a regular qcow2 file.
-    pub fn inspect_backup(tools: &Tools, path: &Path) -> Option<Self> {
-        let mut magic = [0; QCOW_MAGIC.len()];
-        path.is_file().then(|| File::open(path))?.ok()?.read_exact(&mut magic).ok()?;
-        (magic == QCOW_MAGIC).then(|| Self::inspect(tools, path, Some("qcow2"), false).ok())?
+    fn get_backing_name(&self) -> Option<&Path> {
+        self.info["backing-filename"].as_str().map(Path::new)
     }
 
-    pub fn find_label(&self, prefix: &str) -> Option<SnapshotId> {
-        let bitmaps = self.info["format-specific"]["data"]["bitmaps"].as_array()?;
-        bitmaps
-            .iter()
-            .find_map(|bitmap| bitmap["name"].as_str()?.strip_prefix(prefix)?.parse().ok())
-    }
-
-    /// Fails unless each backing file is in this file's directory, and is the export of the snapshot
-    /// that its overlay was exported from, and each file passes [`Self::check_structure`].
-    pub fn check_chain(&self, tools: &Tools) -> anyhow::Result<()> {
-        let mut chain = Vec::new();
-        while let Some(image) = chain.last().unwrap_or(self).find_backing_file(tools)? {
-            let name = self.path.display();
-            ensure!(
-                chain.len() < MAX_CHAIN_LENGTH,
-                "{name} has over {MAX_CHAIN_LENGTH} backing files"
-            );
-            chain.push(image);
+    /// Fails if the file lacks data that QEMU would read as zeroes.
+    fn check_structure(&self, tools: &Tools) -> anyhow::Result<()> {
+        let has_backing_file = self.get_backing_name().is_some();
+        let parent_id = self.info["format-specific"]["data"]["parent-cid"].as_u64();
+        match &*self.format {
+            "raw" => return Ok(()),
+            "vpc" => self.check_vhd_footer()?,
+            "qcow2" => self.check_compressed_clusters()?,
+            _ => ensure!(
+                has_backing_file || parent_id.is_none_or(|id| id == VMDK_NO_PARENT),
+                self.describe_missing_parent()
+            ),
         }
-        chain.iter().chain([self]).try_for_each(|image| image.check_structure(tools))
+        check_tables(tools, &self.path, &self.format, has_backing_file)?;
+        self.check_file_sizes(tools)
     }
 
-    /// Fails if the file lacks data that its tables list, which QEMU would read as zeroes.
-    /// Opens the backing files.
-    pub fn check_structure(&self, tools: &Tools) -> anyhow::Result<()> {
-        let (name, format) = (self.path.display(), format!("-f{}", self.format));
-        let message = format!("{name} is truncated or damaged; see `qemu-img check`");
-        let mut command = std::process::Command::new("qemu-img");
-        command.args(["check", "-q", &format]).arg(&self.path);
-        let result = tools.run_command_with_codes(&mut command, &USABLE_CHECK_CODES, |_| {});
-        tools.check_interruption()?;
-        result.with_context(|| message.clone())?;
-        // QEMU does not compare the tables of these formats with the file's length.
-        if matches!(&*self.format, "vdi" | "qcow") {
-            let map = tools.run_qemu_img(&[&"map", &"--output=json", &format, &self.path])?;
-            let extents: Vec<Value> = serde_json::from_str(&map)?;
-            let get_end = |it: &Value| Some(it["offset"].as_u64()? + it["length"].as_u64()?);
-            let file_bytes = File::open(&self.path)?.seek(SeekFrom::End(0))?;
-            ensure!(extents.iter().filter_map(get_end).all(|end| end <= file_bytes), message);
+    fn describe_missing_parent(&self) -> String {
+        format!(
+            "{} holds only the changes to a parent that QEMU cannot find. Merge the two with the \
+             hypervisor that wrote them",
+            self.path.display()
+        )
+    }
+
+    /// QEMU reads a differencing VHD as a dynamic one, and prefers a footer at the file's start, which in
+    /// a fixed VHD is the guest's data.
+    fn check_vhd_footer(&self) -> anyhow::Result<()> {
+        let file = File::open(&self.path)?;
+        let read_type = |offset| {
+            let mut footer = [0; VHD_FOOTER_BYTES];
+            file.read_exact_at(&mut footer, offset)?;
+            anyhow::Ok(footer.starts_with(VHD_MAGIC).then_some(footer[63]))
+        };
+        let footer_offset = get_file_size(&self.path)?.saturating_sub(VHD_FOOTER_BYTES as u64);
+        match (read_type(0)?, read_type(footer_offset)?) {
+            (None, Some(VHD_FIXED_TYPE)) | (Some(VHD_DYNAMIC_TYPE), Some(VHD_DYNAMIC_TYPE)) => {
+                Ok(())
+            }
+            (Some(first), Some(last)) if first == last => bail!(self.describe_missing_parent()),
+            _ => bail!(describe_damage(&self.path)),
+        }
+    }
+
+    /// `qemu-img map` has no offsets for them, and a truncated one can still decompress.
+    fn check_compressed_clusters(&self) -> anyhow::Result<()> {
+        let file = Qcow2File::open(&self.path)?.with_context(|| describe_damage(&self.path))?;
+        let file_bytes = get_file_size(&self.path)?;
+        file.visit_extents(0..file.size_bytes, |_, content| match content {
+            Content::Compressed { file_end } if file_end > file_bytes => {
+                bail!(describe_damage(&self.path))
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// Returns the files that hold the data, each with the offset in the disk at which its part ends.
+    fn list_data_files(&self) -> Vec<(u64, &Path)> {
+        let details = &self.info["format-specific"]["data"];
+        let Some(extents) = details["extents"].as_array().filter(|extents| {
+            extents.iter().any(|extent| extent["filename"] != self.info["filename"])
+        }) else {
+            return vec![(u64::MAX, details["data-file"].as_str().map_or(&self.path, Path::new))];
+        };
+        let files = extents.iter().scan(0, |end, extent| {
+            *end += extent["virtual-size"].as_u64()?;
+            Some((*end, Path::new(extent["filename"].as_str()?)))
+        });
+        files.collect()
+    }
+
+    /// `qemu-img check` accepts a file that ends within its last cluster, and for some formats any file.
+    fn check_file_sizes(&self, tools: &Tools) -> anyhow::Result<()> {
+        let map =
+            tools.run_qemu_img(&[&"map", &"--output=json", &"-f", &self.format, &self.path])?;
+        let files = self.list_data_files();
+        let mut required_sizes = vec![0; files.len()];
+        for MappedExtent { start, length, depth, offset } in serde_json::from_str::<Vec<_>>(&map)? {
+            let index = files.partition_point(|(end, _)| *end <= start);
+            if let (0, Some(offset), Some(size)) = (depth, offset, required_sizes.get_mut(index)) {
+                *size = offset.saturating_add(length.min(files[index].0 - start)).max(*size);
+            }
+        }
+        for ((_, path), required_size) in files.into_iter().zip(required_sizes) {
+            ensure!(required_size <= get_file_size(path)?, describe_damage(path));
         }
         Ok(())
-    }
-
-    fn find_backing_file(&self, tools: &Tools) -> anyhow::Result<Option<Self>> {
-        let name = self.path.display();
-        let backing_name = &self.info["backing-filename"];
-        let Some(base) = self.find_label(BASE_LABEL) else {
-            ensure!(
-                backing_name.is_null(),
-                "{name} names the backing file {backing_name}, which could be any on this machine. \
-                 Pass --trust-references if you trust its author, or --format raw if it is a raw disk"
-            );
-            return Ok(None);
-        };
-        let is_sibling = |path: &&Path| {
-            let resolve_directory = |path: &Path| path.parent()?.canonicalize().ok();
-            path.is_absolute() && resolve_directory(path) == resolve_directory(&self.path)
-        };
-        let backing = (self.info["full-backing-filename"].as_str().map(Path::new))
-            .filter(|path| is_sibling(path) && self.info["backing-filename-format"] == "qcow2")
-            .and_then(|path| Self::inspect_backup(tools, path))
-            .filter(|image| image.find_label(SNAPSHOT_LABEL) == Some(base));
-        tools.check_interruption()?;
-        backing.map(Some).with_context(|| {
-            format!(
-                "{name} is an incremental backup, and its backing file {backing_name} is not the \
-                 export of snapshot {base} in the same directory. Put that export there, or name it \
-                 with `qemu-img rebase -u -F qcow2 -b BASE FILE`. If you have changed the chain \
-                 yourself, pass --trust-references"
-            )
-        })
     }
 }

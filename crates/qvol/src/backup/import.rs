@@ -1,8 +1,8 @@
 //! `qvol volume import`: creates a volume with the content of an image file.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use qvol_admin::{
     ApiError, Client, Endpoint, ErrorKind, ResizeRequest, SnapshotReport, SnapshotRequest,
     VolumeVersion, has_unfinished_import,
@@ -10,9 +10,16 @@ use qvol_admin::{
 use qvol_core::{IMPORT_MARKER, VolumeSelector};
 use serde_json::json;
 
-use super::{image::Image, tools::Tools};
+use super::{
+    chain::Chain,
+    image::Image,
+    labels::{Labels, is_partial_path},
+    qcow2::Qcow2File,
+    tools::Tools,
+    writer::Writer,
+};
 use crate::{
-    commands::{endpoint::EndpointArgs, volume::placement::PlacementArgs},
+    commands::{admin::print_warning, endpoint::EndpointArgs, volume::placement::PlacementArgs},
     config::Config,
 };
 
@@ -24,17 +31,35 @@ pub struct ImportArgs {
     pub name: String,
     /// An image, or the last file of a chain of backups
     pub file: PathBuf,
-    /// Such as raw, qcow2 or vmdk. Always give it for a raw disk that a guest has written [default:
-    /// raw for *.raw, otherwise what qemu-img detects]
+    /// Such as raw, qcow2 or vmdk. Required unless the file is an export, or has its format's suffix
     #[arg(long)]
     format: Option<String>,
-    /// Read any backing or data file that the image names, unchecked
+    /// Read any backing or data file that the image names
     #[arg(long)]
     trust_references: bool,
     #[command(flatten)]
     placement: PlacementArgs,
     #[command(flatten)]
     endpoint: EndpointArgs,
+}
+
+enum Source<'a> {
+    Export(Chain<'a>),
+    Image(Image),
+}
+
+/// Returns the format that the suffix of `path` states. The content proves none, because a raw disk can
+/// hold any header, and any damaged or archived file is a valid raw disk.
+pub fn get_named_format(path: &Path) -> Option<&'static str> {
+    let suffix = path.extension()?;
+    let formats = ["raw", "qcow2", "qcow", "qed", "vdi", "vhdx", "vmdk"].map(|name| (name, name));
+    let mut formats = formats.into_iter().chain([("vhd", "vpc")]);
+    formats.find_map(|(name, format)| suffix.eq_ignore_ascii_case(name).then_some(format))
+}
+
+fn blame_file(tools: &Tools, error: anyhow::Error) -> anyhow::Error {
+    let interruption = tools.check_interruption().err();
+    interruption.unwrap_or_else(|| ApiError::invalid(format!("{error:#}")).into())
 }
 
 impl ImportArgs {
@@ -46,16 +71,19 @@ impl ImportArgs {
     ) -> anyhow::Result<(VolumeSelector, String)> {
         qvol_core::validate_chosen_name(&self.name).map_err(ApiError::invalid)?;
         let tools = Tools::new()?;
-        let image =
-            self.inspect_image(&tools).map_err(|error| ApiError::invalid(format!("{error:#}")))?;
-        let size_bytes = image.size_bytes.next_multiple_of(SECTOR_BYTES);
+        let source = self.open_source(&tools).map_err(|error| blame_file(&tools, error))?;
+        let (format, size_bytes) = match &source {
+            Source::Export(chain) => ("qcow2".into(), chain.get_size()),
+            Source::Image(image) => (image.format.clone(), image.size_bytes),
+        };
+        let size_bytes = size_bytes.next_multiple_of(SECTOR_BYTES);
         qvol_core::validate_size(size_bytes).map_err(ApiError::invalid)?;
         let endpoint = self.endpoint.find_endpoint(config, client)?;
         let marker = self.create_marked_volume(client)?;
         let volume = marker.to_volume_selector();
         let request = ResizeRequest { size_bytes, allow_oversize: self.placement.allow_oversize };
         let result = (client.resize_volume(&volume, request).map_err(anyhow::Error::from))
-            .and_then(|()| copy_image(&tools, &image, &endpoint, &volume));
+            .and_then(|()| copy_source(&tools, source, &endpoint, &volume));
         if let Err(error) = result {
             return Err(error.context(match client.delete_volume(&volume, true) {
                 Ok(()) => "the unfinished volume was deleted".to_owned(),
@@ -64,18 +92,43 @@ impl ImportArgs {
         }
         (client.finish_import(&marker))
             .context("the data is copied, but the volume may still be marked as unfinished")?;
-        Ok((volume, image.format))
+        Ok((volume, format))
     }
 
-    fn inspect_image(&self, tools: &Tools) -> anyhow::Result<Image> {
-        let is_raw = self.file.extension().is_some_and(|extension| extension == "raw");
-        let format = self.format.as_deref().or(is_raw.then_some("raw"));
-        let image = Image::inspect(tools, &self.file, format, self.trust_references)?;
-        match self.trust_references {
-            true => image.check_structure(tools)?,
-            false => image.check_chain(tools)?,
+    fn open_source<'a>(&self, tools: &'a Tools) -> anyhow::Result<Source<'a>> {
+        let name = self.file.display();
+        // A backing file's name is relative to the file, and not to a link such as `latest`.
+        let path = self.file.canonicalize().with_context(|| format!("cannot read {name}"))?;
+        ensure!(!is_partial_path(&path), "{name} is the remainder of an interrupted export");
+        let format = self.format.as_deref().or(get_named_format(&self.file));
+        let file = match (self.format.as_deref(), format) {
+            (Some(format), _) if format != "qcow2" => None,
+            // Earlier releases gave an export any name.
+            (_, Some(format)) if format != "qcow2" => Qcow2File::open(&path).unwrap_or_default(),
+            _ => Qcow2File::open(&path)?,
+        };
+        if let Some(file) = file
+            && let Some(labels) = Labels::parse(&file)?
+        {
+            ensure!(
+                format.is_none_or(|format| format == "qcow2"),
+                "{name} is a qcow2 export with the suffix of another format; pass --format"
+            );
+            let chain = Chain::open(tools, file, self.trust_references)?;
+            if labels.checksum.is_none() {
+                print_warning(format_args!(
+                    "{name} is an export without a checksum, so a change of its data would go unnoticed"
+                ));
+            }
+            return Ok(Source::Export(chain));
         }
-        Ok(image)
+        let Some(format) = format else {
+            bail!(
+                "{name} is no intact export, and its suffix names no format. Unpack it if it is \
+                 compressed or an archive, and otherwise pass --format, such as raw or qcow2"
+            );
+        };
+        Image::open(tools, &path, format, self.trust_references).map(Source::Image)
     }
 
     /// Replaces what an interrupted import has left, and returns the marker.
@@ -111,16 +164,32 @@ impl ImportArgs {
     }
 }
 
-fn copy_image(
+fn copy_source(
     tools: &Tools,
-    image: &Image,
+    source: Source,
     endpoint: &Endpoint,
     volume: &VolumeSelector,
 ) -> anyhow::Result<()> {
-    let (objects, target) = endpoint.build_qemu_tool_options(&format!("{volume}+{IMPORT_MARKER}"));
+    let (mut objects, target) =
+        endpoint.build_qemu_tool_options(&format!("{volume}+{IMPORT_MARKER}"));
     let target = format!("json:{}", json!({ "driver": "raw", "file": target }));
-    let mut arguments: Vec<&dyn AsRef<_>> =
-        vec![&"-W", &"-f", &image.format, &"-Oraw", &image.path, &target];
-    arguments.splice(..0, objects.iter().map(|object| object as _));
-    tools.convert_image(&arguments, image.size_bytes)
+    match source {
+        Source::Image(image) => {
+            let mut arguments: Vec<&dyn AsRef<_>> =
+                vec![&"-W", &"-f", &image.format, &"-Oraw", &image.path, &target];
+            arguments.splice(..0, objects.iter().map(|object| object as _));
+            tools.convert_image(&arguments, image.size_bytes)
+        }
+        // The bytes that are verified are those that are written.
+        Source::Export(mut chain) => {
+            objects.push(target);
+            let (mut writer, mut has_write_failed) = (Writer::connect(tools, &objects)?, false);
+            let result = chain.read_disk(|offset, data| {
+                writer.submit_write(offset, data).inspect_err(|_| has_write_failed = true)
+            });
+            result
+                .map_err(|error| if has_write_failed { error } else { blame_file(tools, error) })?;
+            writer.finish()
+        }
+    }
 }

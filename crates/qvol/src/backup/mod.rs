@@ -1,6 +1,10 @@
-//! Exports and imports image files with QEMU's tools. `docs/snapshots.md` describes the files.
+//! Exports and imports image files. `docs/snapshots.md` describes the files.
 
+mod chain;
 pub mod export;
 mod image;
 pub mod import;
+mod labels;
+mod qcow2;
 pub mod tools;
+mod writer;

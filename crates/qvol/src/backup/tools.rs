@@ -1,10 +1,11 @@
-//! Runs `qemu-img` and `qemu-io`, and ends them when the command is interrupted.
+//! Runs QEMU's tools, and ends them when the command is interrupted.
 
 use std::{
     ffi::OsStr,
+    fs::File,
     io::{BufRead, BufReader, Read, Seek},
     os::unix::process::CommandExt,
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -96,24 +97,14 @@ impl Tools {
         success_codes: &[i32],
         mut on_record: impl FnMut(&str),
     ) -> anyhow::Result<String> {
-        self.check_interruption()?;
-        let program = command.get_program().display().to_string();
-        let mut error_file = std::fs::File::from(rustix::fs::memfd_create(
-            "stderr",
-            rustix::fs::MemfdFlags::CLOEXEC,
-        )?);
-        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(error_file.try_clone()?);
-        // SAFETY: the closure makes one system call, and allocates nothing.
-        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        let mut child = (command.spawn())
-            .with_context(|| format!("cannot run {program}; install QEMU's tools (qemu-utils)"))?;
-        let records = BufReader::new(child.stdout.take().context("no pipe")?).split(b'\r');
+        let mut process = self.start_process(command)?;
+        let records = BufReader::new(process.child.stdout.take().context("no pipe")?).split(b'\r');
         let (sender, receiver) = mpsc::sync_channel(1);
         thread::spawn(move || records.map_while(Result::ok).try_for_each(|it| sender.send(it)));
         let mut output = String::new();
         loop {
             if self.check_interruption().is_err() {
-                child.kill()?;
+                process.child.kill()?;
             }
             match receiver.recv_timeout(INTERRUPTION_POLL_INTERVAL) {
                 Ok(record) => {
@@ -125,17 +116,55 @@ impl Tools {
                 Err(RecvTimeoutError::Disconnected) => break,
             }
         }
-        let status = child.wait()?;
+        let result = process.wait_for_exit(success_codes, &output);
         self.check_interruption()?;
+        result.map(|()| output)
+    }
+
+    pub fn start_process(&self, command: &mut Command) -> anyhow::Result<Process> {
+        self.check_interruption()?;
+        let program = command.get_program().display().to_string();
+        let error_file =
+            File::from(rustix::fs::memfd_create("stderr", rustix::fs::MemfdFlags::CLOEXEC)?);
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(error_file.try_clone()?);
+        // SAFETY: the closure makes one system call, and allocates nothing.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let child = (command.spawn())
+            .with_context(|| format!("cannot run {program}; install QEMU's tools (qemu-utils)"))?;
+        Ok(Process { program, child, error_file })
+    }
+}
+
+/// Dropping it kills the process.
+pub struct Process {
+    program: String,
+    child: Child,
+    error_file: File,
+}
+
+impl Process {
+    pub fn has_exited(&mut self) -> anyhow::Result<bool> {
+        Ok(self.child.try_wait()?.is_some())
+    }
+
+    /// The error quotes the standard error, or else the first line of `output`.
+    pub fn wait_for_exit(&mut self, success_codes: &[i32], output: &str) -> anyhow::Result<()> {
+        let status = self.child.wait()?;
         let mut error = Vec::new();
-        error_file.rewind()?;
-        error_file.take(MAX_ERROR_BYTES).read_to_end(&mut error)?;
+        self.error_file.rewind()?;
+        (&self.error_file).take(MAX_ERROR_BYTES).read_to_end(&mut error)?;
         let error = String::from_utf8_lossy(&error);
         let error =
             if error.is_empty() { output.lines().next().unwrap_or_default() } else { &error };
         let is_success = status.code().is_some_and(|code| success_codes.contains(&code));
-        ensure!(is_success, "{program} failed ({status}): {}", error.trim());
-        Ok(output)
+        ensure!(is_success, "{} failed ({status}): {}", self.program, error.trim());
+        Ok(())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
 

@@ -160,7 +160,7 @@ impl SnapshotArgs {
                 }
                 let endpoint = endpoint.find_endpoint(config, &client)?;
                 let path = file.display().to_string();
-                (Export { client: &client, endpoint, snapshot, base }.write_file(&file, output))
+                (Export { client: &client, endpoint, snapshot, base }.write_file(&file))
                     .with_context(|| format!("cannot export {volume}/{name} to {path}"))?;
                 let file_bytes = file.metadata()?.len();
                 let report = json!({ "file": path, "file_bytes": file_bytes, "snapshot": snapshot, "from": base });

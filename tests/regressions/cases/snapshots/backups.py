@@ -16,8 +16,8 @@ def count_data_bytes(path):
     return sum(it["length"] for it in extents if it["data"] and it["depth"] == 0)
 
 
-def check_refusal(cluster, path, expected_text):
-    result = cluster.try_cli(f"volume import refused {path}")
+def check_refusal(cluster, path, expected_text, options=""):
+    result = cluster.try_cli(f"volume import refused {path} {options}")
     check_promise(
         result.returncode == 2 and expected_text in result.text,
         f"the import of {path} says: {result.text}",
@@ -91,10 +91,11 @@ def truncated_images():
     source = directory / "source"
     source.write_bytes(os.urandom(4 * MIB))
     for name in ("qcow2", "vmdk", "vdi", "qcow"):
-        run_command("qemu-img", "convert", f"-O{name}", source, directory / name)
-        cluster.run_cli(f"volume import {name} {directory / name}")
-        os.truncate(directory / name, 2 * MIB)
-        check_refusal(cluster, directory / name, "is truncated or damaged")
+        path = directory / f"disk.{name}"
+        run_command("qemu-img", "convert", f"-O{name}", source, path)
+        cluster.run_cli(f"volume import {name} {path}")
+        os.truncate(path, 2 * MIB)
+        check_refusal(cluster, path, "is truncated or damaged")
 
 
 @register_case()
@@ -108,15 +109,18 @@ def untrusted_images():
         ("descriptor", "-f vmdk -o subformat=monolithicFlat"),
     ]:
         run_command("qemu-img", "create", *options.split(), directory / name, MIB)
-        check_refusal(cluster, directory / name, "--trust-references")
+        format_option = f"--format {options.split()[1]}"
+        check_refusal(cluster, directory / name, "--trust-references", format_option)
     check_refusal(cluster, directory / "absent", "cannot read")
     assert cluster.read_json("volume list") == []
-    cluster.run_cli(f"volume import trusted {directory / 'backed'} --trust-references")
+    cluster.run_cli(
+        f"volume import trusted {directory / 'backed'} --format qcow2 --trust-references"
+    )
     assert read_export(cluster, "trusted") == secret.read_bytes()
     cluster.run_cli(f"volume import raw {directory / 'backed'} --format raw")
     assert read_export(cluster, "raw").startswith((directory / "backed").read_bytes())
     run_command("qemu-img", "convert", "-Ovmdk", secret, directory / "sparse")
-    cluster.run_cli(f"volume import vmdk {directory / 'sparse'} --tcp")
+    cluster.run_cli(f"volume import vmdk {directory / 'sparse'} --format vmdk --tcp")
     assert read_export(cluster, "vmdk") == secret.read_bytes()
 
 
@@ -151,10 +155,11 @@ def interrupted_export():
     [remainder] = directory.iterdir()
     check_refusal(cluster, remainder, "interrupted export")
     remainder.unlink()
+    cluster.run_cli(f"snapshot export disk/old {directory / 'old'}")
     process = start_export("--from old")
     volume.delete_snapshot("new")
     assert process.wait() == 1
-    assert not list(directory.iterdir())
+    assert [it.name for it in directory.iterdir()] == ["old"]
 
 
 @register_case()

@@ -1,0 +1,21 @@
+# Backups and restores exited with 0, and were wrong or could not be restored
+
+**Found by** three independent model-run tests of backups.
+
+**Symptom.** An incremental export rested on a modified copy of its base, on a link, or on a chain whose full export was deleted. A repeated export accepted a damaged file.
+A restore accepted a zeroed table, a zeroed header and a flipped bit. It took 196 s for 366 files, and `qemu-img` crashed near 900.
+
+**Cause.** A file's labels were taken for its content, and each file was opened together with its chain.
+
+**Fix.** An export has a [checksum of the whole disk](../snapshot-backups.md#checksums). Export and import read a chain with the same code, so an export succeeds only on a chain that restores.
+The base must be the only intact match among the directory's regular files. An export of 011c162 has no checksum: as a base it is compared with its snapshot, and its import checks each file alone, and warns.
+
+**Cost.** An incremental export needs its chain at hand, and reads the base's data. For 256 MiB and a change of 4 MiB, on tmpfs of a busy machine, in three alternating runs:
+
+| Milliseconds | 011c162 | With checksums |
+|---|---|---|
+| Full export | 570 to 872 | 679 to 988 |
+| Incremental export | 162 to 177 | 263 to 307 |
+| Import | 1,312 to 2,043 | 1,363 to 1,706 |
+
+**Tests.** The cases of `exact_backups`. `longest_chain` restores 2,000 files.

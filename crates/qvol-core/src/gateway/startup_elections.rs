@@ -9,16 +9,17 @@ use std::{collections::BTreeMap, time::Duration};
 use super::Gateway;
 use crate::{Location, NodeId, VolumeId};
 
-/// Replaces `failure_timeout` as the members' wait if they are overloaded.
+/// Replaces `failure_timeout` as the members' wait if they are overloaded. Nothing extends it, because
+/// the 10 s of a returning majority count from the same time.
 const OVERLOADED_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Hash)]
 struct Deferral {
     /// The host of the last controller.
     node: NodeId,
-    /// When the disk opened, and then when `node` first asked for the volume.
-    started_at: Duration,
-    has_node_asked: bool,
+    opened_at: Duration,
+    /// When `node` first asked for the volume.
+    asked_at: Option<Duration>,
 }
 
 /// The volumes that have had no controller since their disk opened, and for which this host does not stand yet.
@@ -35,8 +36,8 @@ impl DeferredElections {
         let Some(deferral) = self.0.get_mut(&volume) else { return };
         if from != deferral.node {
             self.0.remove(&volume);
-        } else if !std::mem::replace(&mut deferral.has_node_asked, true) {
-            deferral.started_at = now;
+        } else {
+            deferral.asked_at.get_or_insert(now);
         }
     }
 }
@@ -45,9 +46,9 @@ impl Gateway {
     /// Follows the first update of a disk that opens with the process.
     pub(super) fn defer_elections(&mut self) {
         for config in self.shards.get_configs() {
-            let (epoch, started_at) = (config.version.epoch, self.context.now);
+            let (epoch, opened_at) = (config.version.epoch, self.context.now);
             if epoch.number > 0 && epoch.node != self.context.id && !epoch.node.is_frontend() {
-                let deferral = Deferral { node: epoch.node, started_at, has_node_asked: false };
+                let deferral = Deferral { node: epoch.node, opened_at, asked_at: None };
                 self.deferred_elections.0.entry(config.volume).or_insert(deferral);
             }
         }
@@ -55,24 +56,26 @@ impl Gateway {
 
     pub(super) fn expire_deferred_elections(&mut self) {
         let (context, deferrals) = (&self.context, &mut self.deferred_elections.0);
-        let timeout = match context.is_in_restart_storm() {
-            true => OVERLOADED_TIMEOUT,
-            false => context.settings.failure_timeout,
-        };
-        deferrals.retain(|_, deferral| context.get_elapsed(deferral.started_at) < timeout);
+        let is_storm = context.is_in_restart_storm();
+        deferrals.retain(|_, it| match is_storm {
+            true => context.get_elapsed(it.opened_at) < OVERLOADED_TIMEOUT,
+            false => {
+                context.get_elapsed(it.asked_at.unwrap_or(it.opened_at))
+                    < context.settings.failure_timeout
+            }
+        });
         if !deferrals.is_empty() {
             self.shards.list_served_volumes().for_each(|volume| _ = deferrals.remove(&volume));
         }
     }
 
-    /// Stands for election if an earlier process of this host ran the volume's last controller.
+    /// Stands for election if this host ran the volume's last controller, which has resigned or ended with its process.
     pub(super) fn reclaim_controller(&mut self, location: &Location) {
         let (context, config) = (&self.context, &location.config);
         let epoch = config.version.epoch;
         let route = context.routes.get(config.volume);
         if self.is_host()
             && epoch.node == context.id
-            && epoch.incarnation != context.incarnation
             && !location.has_controller
             && route.is_some_and(|it| !it.is_deleted && it.config.as_ref() == Some(config))
             && !self.controllers.contains_key(&config.volume)

@@ -40,3 +40,18 @@ fn members_elect_a_controller_that_nobody_asks_for() {
     cluster.run_for(from_millis(2000));
     assert_eq!(cluster.count_epochs(VOLUME), epoch_count + 1);
 }
+
+#[test]
+fn guests_host_stands_again_after_its_controller_has_resigned() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    let client = cluster.attach_writer(D);
+    cluster.write(client, X);
+    [A, B, C].into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.run_for(from_millis(7000));
+    let epoch_count = cluster.count_epochs(VOLUME);
+    [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.write(client, Y);
+    cluster.run_for(from_millis(15_000));
+    assert_eq!(cluster.get_controller(VOLUME), D);
+    assert_eq!(cluster.count_epochs(VOLUME), epoch_count + 1);
+}

@@ -78,6 +78,9 @@ pub(super) fn cut_segments(runs: Vec<BlockRun>, range: Range<u64>) -> Vec<Segmen
     segments
 }
 
+/// What is reported as data while no complete replica answers. A copy reads that much, and asks again.
+const MAX_UNKNOWN_EXTENT_BYTES: u64 = 64 << 20;
+
 /// Returns the part of `extents` that lies in the bytes `range`. They start at its first block.
 pub(super) fn cut_extents(extents: &[Extent], range: Range<u64>) -> Vec<Extent> {
     let mut result: Vec<Extent> = Vec::new();
@@ -93,7 +96,8 @@ pub(super) fn cut_extents(extents: &[Extent], range: Range<u64>) -> Vec<Extent> 
         }
     }
     if result.is_empty() {
-        result.push(Extent { length: range.end - range.start, is_zero: false });
+        let length = MAX_UNKNOWN_EXTENT_BYTES.min(range.end - range.start);
+        result.push(Extent { length, is_zero: false });
     }
     result
 }

@@ -40,9 +40,9 @@ pub(super) async fn allocate_in_sample(
     context: &Rc<Context>,
     spec: &VolumeSpec,
 ) -> Option<VolumeConfig> {
+    // Its later surveys do not wait for the hosts that an earlier one found silent.
+    let surveyor = Rc::new(Surveyor::for_sample(context.io.clone(), spec.sampled_hosts.clone()));
     let allocate = async || {
-        let surveyor =
-            Rc::new(Surveyor::for_sample(context.io.clone(), spec.sampled_hosts.clone()));
         surveyor.survey_hosts(Duration::ZERO).await.ok()?;
         surveyor.state.borrow().has_enough_racks(spec).then_some(())?;
         place_replicas(context, &surveyor, spec).await.ok()

@@ -383,7 +383,11 @@ impl Surveyor {
             let hosts = Vec::from_iter(hosts.iter().filter(|it| is_asked(it.0)).map(|it| it.1));
             let generation = self.start_calls(hosts.iter().copied(), &policy);
             let start = io.get_time();
-            let max_straggler_count = get_max_straggler_count(hosts.len());
+            let max_straggler_count = match self.sample {
+                // A sample has hosts of every rack, and only has to find those of one volume.
+                Some(_) => hosts.len().saturating_sub(REPLICA_COUNT),
+                None => get_max_straggler_count(hosts.len()),
+            };
             loop {
                 io.sleep(Duration::from_millis(2)).await;
                 let mut survey = self.state.borrow_mut();

@@ -231,9 +231,13 @@ fn light_guests_are_isolated_while_a_host_fails_and_resyncs() {
     neighbors.set_loads([LARGE_WRITES, LARGE_WRITES, DEEP_WRITES, LARGE_READS].map(Some));
     let start = neighbors.run_for(SECOND / 4).start;
     neighbors.cluster.cut_power(C);
+    // The large writers overwrite a random share of what C misses. Nobody overwrites these 5 MiB.
+    let reader = neighbors.guests.last().unwrap().client;
+    for index in 0..5 {
+        neighbors.cluster.submit(reader, Access::Fill, index * 2048..(index + 1) * 2048);
+    }
     neighbors.run_for(SECOND / 2);
     neighbors.cluster.start_node(C);
-    // The large writers overwrite most of what C has missed, so their resyncs copy little.
     let end = neighbors.run_for(SECOND * 3 / 2).end;
     neighbors.check_light_guests(&(start..end));
     assert!(neighbors.cluster.get_counters(C).resyncs_completed >= 2);

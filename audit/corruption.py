@@ -1,5 +1,6 @@
 """Damages a node's WAL and data files, and finds the damage that remains."""
 
+import itertools
 import random
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from sectors import SECTOR_BYTES
 MARKER = b"corrupted by the audit"
 CORRUPT_FRACTION = 0.02
 MIN_BLOCK_COUNT = 1000
+SCAN_BYTES = 16 << 20
 
 
 def has_enough_blocks(data_directory: Path) -> bool:
@@ -38,8 +40,21 @@ def corrupt_blocks(data_directory: Path, generator: random.Random) -> int:
 
 
 def count_corrupt_blocks(data_directory: Path) -> int:
-    """Counts live blocks only: free space keeps its content, and no scrub reads it."""
-    return sum(MARKER in read_blocks(*it) for it in list_live_blocks(data_directory))
+    """Counts live blocks only: free space keeps its content, and no scrub reads it.
+
+    Beside the clients' threads each system call can wait milliseconds for the GIL, so the reads are large.
+    """
+    count = 0
+    for _, group in itertools.groupby(
+        sorted(list_live_blocks(data_directory)),
+        lambda it: (it[0], it[1] // SCAN_BYTES),
+    ):
+        blocks = list(group)
+        path, start = blocks[0]
+        data = read_blocks(path, start, (blocks[-1][1] - start) // BLOCK_BYTES + 1)
+        offsets = (offset - start for _, offset in blocks)
+        count += sum(MARKER in data[it : it + BLOCK_BYTES] for it in offsets)
+    return count
 
 
 def restore_blocks(data_directory: Path, snapshot: Path) -> None:

@@ -96,6 +96,8 @@ def corrupt_replica(nemesis: Nemesis, volume: str) -> None:
     nemesis.inject_fault([failed_node], "stop")
     count = corrupt_blocks(cluster.get_data_directory(failed_node), nemesis.generator)
     nemesis.log_note(f"  corrupt {count} blocks on {failed_node}")
+    if count_corrupt_blocks(cluster.get_data_directory(failed_node)) < count:
+        nemesis.report_violation(f"the scan of {failed_node} misses corrupt blocks")
     nemesis.end_fault([failed_node])
     nemesis.inject_fault([other])
     nemesis.read_volumes()

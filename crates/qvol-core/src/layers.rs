@@ -41,6 +41,14 @@ impl Layers {
         Self { cuts, dead_versions, released_versions }
     }
 
+    /// The invariant: no layer has a live version below a dead one that it keeps, which would replace it.
+    pub(crate) fn keeps_live_versions(&self) -> bool {
+        self.dead_versions.iter().all(|dead| {
+            let first_kept = self.released_versions.gaps(dead).next();
+            first_kept.is_none_or(|kept| *self.get_layer_versions(kept.start).start() >= dead.start)
+        })
+    }
+
     /// Whether there is one layer, and no dead version.
     pub fn is_flat(&self) -> bool {
         self.cuts.is_empty() && self.dead_versions.is_empty()
@@ -111,6 +119,17 @@ mod tests {
         assert_eq!([1, 3, 4, 7, 8].map(|it| layers.find_layer(it)), [0, 0, 1, 1, 2].map(Some));
         assert_eq!([3, 4, 8].map(|it| layers.get_layer_versions(it)), [1..=3, 4..=7, 8..=LIVE_CUT]);
         assert_eq!([0, 3, 5, LIVE_CUT].map(|it| layers.has_cut(it)), [true, true, false, true]);
+    }
+
+    #[test]
+    fn unreleased_range_needs_a_cut_above_the_live_versions() {
+        let build_layers = |cut, released: Option<_>| {
+            Layers::new([cut], RangeSet::from_iter(Some(6..20)), RangeSet::from_iter(released))
+        };
+        assert!(build_layers(5, None).keeps_live_versions());
+        assert!(build_layers(9, Some(6..10)).keeps_live_versions());
+        assert!(!build_layers(4, None).keeps_live_versions());
+        assert!(!build_layers(4, Some(6..10)).keeps_live_versions());
     }
 
     #[test]

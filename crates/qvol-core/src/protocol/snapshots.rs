@@ -5,7 +5,7 @@ use std::{fmt, ops::Range};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigVersion, Epoch, LogIndex, SnapshotId, VolumeConfig};
+use crate::{ConfigVersion, Epoch, Layers, LogIndex, SnapshotId, VolumeConfig};
 
 pub const MAX_SNAPSHOT_COUNT: usize = 32;
 /// The name of the empty snapshot that a volume has until `qvol volume import` has filled it.
@@ -111,6 +111,10 @@ impl SnapshotState {
     /// Returns the cuts that replicas keep, in order. Two snapshots can share one.
     pub fn list_cuts(&self) -> impl DoubleEndedIterator<Item = LogIndex> {
         self.snapshots.iter().map(|snapshot| snapshot.cut)
+    }
+
+    pub(crate) fn build_layers(&self) -> Layers {
+        Layers::new(self.list_cuts(), self.dead_ranges.clone(), self.released_ranges.clone())
     }
 
     /// Whether a deletion or a revert awaits its second config.
@@ -227,8 +231,13 @@ impl SnapshotState {
             self.release_sequence > source.sequence && !self.list_snapshots().any(is_spanned)
         };
         let mut state = self.clone();
-        state.dead_ranges.extend(source.released_ranges.iter().cloned());
-        state.dead_ranges.extend(source.dead_ranges.iter().filter(may_be_forgotten).cloned());
+        // Their reverts are committed, and the cuts below them may be gone. Unreleased, their versions
+        // would then replace the live ones of the same layer.
+        let forgotten = source.dead_ranges.iter().filter(may_be_forgotten);
+        for range in source.released_ranges.iter().chain(forgotten) {
+            state.dead_ranges.insert(range.clone());
+            state.released_ranges.insert(range.clone());
+        }
         for snapshot in &mut state.snapshots {
             let is_known = |own: &Snapshot| (own.id, own.cut) == (snapshot.id, snapshot.cut);
             snapshot.is_incomplete |=
@@ -287,5 +296,24 @@ mod tests {
         let recovered = forgotten.plan_recovery(&base, Some(9));
         let marks = Vec::from_iter(recovered.list_snapshots().map(|it| it.is_incomplete));
         assert_eq!(marks, [false, true]);
+    }
+
+    #[test]
+    fn recovery_releases_the_range_of_a_revert_whose_snapshot_is_deleted() {
+        let mut newest = SnapshotState::default();
+        add_snapshot(&mut newest, 1, 5);
+        newest.revert_to(SnapshotId(1), 9, false).unwrap();
+        let unreleased_source = newest.clone();
+        newest.release_marked();
+        let unpurged_source = newest.clone();
+        newest.forget_ranges();
+        newest.mark_deleted(SnapshotId(1)).unwrap();
+        newest.release_marked();
+        for source in [unreleased_source, unpurged_source] {
+            assert!(source.build_layers().keeps_live_versions());
+            let layers = newest.plan_recovery(&source, Some(9)).build_layers();
+            assert_eq!([5, 6].map(|it| layers.find_layer(it)), [Some(0), None]);
+            assert!(layers.keeps_live_versions());
+        }
     }
 }

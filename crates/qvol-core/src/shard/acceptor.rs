@@ -410,6 +410,11 @@ impl Replica {
             config.volume,
             old_version < Some(version) && version.epoch <= promised,
             "the config {version:?} would follow {old_version:?} under the promise {promised:?}"
+        ) || !check_invariant!(
+            context,
+            config.volume,
+            config.snapshots.build_layers().keeps_live_versions(),
+            "the config {version:?} would let a reverted version replace a live one"
         ) {
             return;
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{acceptor::Replica, context::Context, disk::Disk};
 use crate::{
-    Layers, LogIndex, Message, ReplicaReply, SnapshotUsage, Storage,
+    LogIndex, Message, ReplicaReply, SnapshotUsage, Storage,
     protocol::snapshots::SnapshotStateVersion,
     timing::{SNAPSHOT_USAGE_INTERVAL, SNAPSHOT_USAGE_REPEAT_INTERVAL},
 };
@@ -34,11 +34,9 @@ impl Replica {
 
     /// Must follow each saved config, before any entry is committed under it.
     pub fn apply_layers(&self, disk: &mut Disk<impl Storage>) {
-        let Some(state) = self.record.config.as_ref().map(|config| &config.snapshots) else {
-            return;
-        };
-        let (dead, released) = (state.dead_ranges.clone(), state.released_ranges.clone());
-        disk.storage.set_layers(self.id, Layers::new(state.list_cuts(), dead, released));
+        if let Some(config) = &self.record.config {
+            disk.storage.set_layers(self.id, config.snapshots.build_layers());
+        }
     }
 
     /// Returns the highest released version, or 0.

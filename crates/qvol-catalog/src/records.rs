@@ -77,7 +77,7 @@ pub(crate) fn get_tombstone_key(volume: VolumeId) -> String {
     format!("{DELETED_PREFIX}{volume}")
 }
 
-/// Whether the tombstone in `entry` allows a host to delete its replica. Until its migration, a store
+/// Whether the tombstone in `entry` records a committed deletion. Until its migration, a store
 /// also has values of another type, for the volumes that were deleted without a majority.
 pub(crate) fn is_deletion(entry: &Entry) -> bool {
     decode::<String>(entry).is_some()

@@ -80,8 +80,11 @@ pub enum HostCall {
     DiscardPendingReplica(VolumeId),
     /// Returns [`Reply::Outcome`].
     CommandReplica(ReplicaCommand),
-    /// Tombstones a volume that the store knows to be deleted, and deletes its replicas here.
-    TombstoneVolume(VolumeId),
+    /// Drops the tombstones of a deleted volume that a restore has given a majority in `epoch`.
+    ForgetDeletion {
+        volume: VolumeId,
+        epoch: crate::Epoch,
+    },
     /// Returns [`Reply::Deletions`]: a page of those whose tombstones here wait for the store.
     ListUnrecordedDeletions {
         first_volume: VolumeId,

@@ -286,6 +286,15 @@ impl ReplicaStatus {
         copies.filter_map(Self::get_voting_config).max_by_key(|config| config.version)
     }
 
+    /// Returns the config of `copies` of one volume if they have a majority, and no deletion. Once a
+    /// deletion is committed, only a restore can cause that.
+    pub fn find_live_config<'a>(
+        copies: impl Iterator<Item = &'a Self> + Clone,
+    ) -> Option<&'a Arc<VolumeConfig>> {
+        Self::find_takeover_config(copies.clone())
+            .filter(|config| !config.is_deleted && Self::has_majority(copies))
+    }
+
     /// Whether `copies` of one volume can elect a controller.
     pub fn has_majority<'a>(copies: impl Iterator<Item = &'a Self> + Clone) -> bool {
         let voting = copies.clone().filter(|copy| copy.get_voting_config().is_some());

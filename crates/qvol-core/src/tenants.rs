@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CatalogCopy, ClusterPolicy, ImageOrigin, Location, Message, NodeId, StoredName, Versioned,
-    VolumeConfig, VolumeLocation,
+    VolumeLocation,
 };
 
 /// Deleted ones included.
@@ -129,10 +129,7 @@ impl Message {
             // It only names the id that the frontend has searched for.
             Self::VolumeAbandoned(_) => true,
             Self::TakeOver(config) => config.tenant == own,
-            // A tombstone may have lost all of its config but the id.
-            Self::Location(Location { config, .. }) => {
-                config.tenant == own || **config == VolumeConfig::for_deletion(config.volume)
-            }
+            Self::Location(Location { config, .. }) => config.tenant == own,
             Self::SearchResult(result) => result.location.tenant == own,
             Self::Catalog(page) => {
                 page.catalog = page.catalog.restrict_to_tenant(tenant);

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -218,16 +219,14 @@ fn create_large_disk(replica_count: u64, tombstone_count: u64) -> MemoryStorage 
     let mut host = Host::new(&SLOTS[..1]);
     let (node, mut shard) = (host.gateway.get_id(), host.shards.remove(&SLOTS[0]).unwrap());
     for volume in (0..replica_count + tombstone_count).map(VolumeId) {
-        let call = match volume.0 < replica_count {
-            true => HostCall::CreateReplica {
-                volume,
-                required_bytes: 0,
-                is_learner: false,
-                image: None,
-            },
-            false => HostCall::TombstoneVolume(volume),
-        };
+        let call =
+            HostCall::CreateReplica { volume, required_bytes: 0, is_learner: false, image: None };
         shard.handle_message(node.into(), Message::CallHost { token: volume.0, call });
+        if volume.0 >= replica_count {
+            let config = Arc::new(VolumeConfig { volume, is_deleted: true, ..Default::default() });
+            let location = Location { config, is_committed: true, has_controller: false };
+            shard.handle_message(node.into(), Message::Location(location));
+        }
     }
     shard.into_storage()
 }

@@ -15,7 +15,6 @@ mod generated_names;
 mod intent;
 mod intent_driver;
 mod io;
-mod leftovers;
 mod migration;
 pub mod moves;
 mod name_owners;
@@ -59,6 +58,7 @@ impl Agent {
         // First, so that it reads the cached catalog before a sync replaces that.
         context.spawn(tombstones::remove_stale_listings);
         context.spawn(tombstones::run_settlement);
+        context.spawn(tombstones::relist_restored_volumes);
         context.spawn(polling::run_polling);
         context.spawn(names::serve_name_queries);
         context.spawn(moves::run_rebalancer);

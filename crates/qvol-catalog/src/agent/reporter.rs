@@ -8,9 +8,7 @@ use std::{
 
 use qvol_core::{CallError, CatalogCopy, HostInfo, VolumeId, VolumeTable, list_volume_changes};
 
-use super::{
-    context::Context, io::Failure, leftovers::delete_leftovers, migration::migrate_drains,
-};
+use super::{context::Context, io::Failure, migration::migrate_drains};
 use crate::{Entry, Guard, Transaction, records::*};
 
 /// The least time between two writes, failed ones included.
@@ -79,7 +77,6 @@ impl Reporter {
             }
             status.replicas = status.list_running_replicas().cloned().collect();
         }
-        delete_leftovers(context, &status).await?;
         let catalog = io.get_local_catalog().await?;
         super::name_owners::update_name_owners(context, &status, &catalog).await?;
         let (mut report, host) = (HostReport::from(&*status), status.host);

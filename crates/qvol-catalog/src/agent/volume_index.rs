@@ -8,7 +8,7 @@ use std::{
 
 use qvol_core::{NodeId, VolumeId, VolumeLocation};
 
-use crate::records::{HostReport, VolumeRecord};
+use crate::records::{HostReport, STATUS_PREFIX, VolumeRecord};
 
 /// Outlasts a report that was on its way when its volume was deleted.
 const DELETION_RETENTION: Duration = Duration::from_secs(60);
@@ -62,6 +62,23 @@ impl VolumeIndex {
 
     pub fn is_deleted(&self, volume: VolumeId) -> bool {
         self.deleted.contains_key(&volume)
+    }
+
+    pub fn unmark_deleted(&mut self, volume: VolumeId) {
+        self.version += u64::from(self.deleted.remove(&volume).is_some());
+    }
+
+    /// Returns each deleted volume that several status records have, with the hosts of those.
+    pub fn list_reported_deletions(&self) -> Vec<(VolumeId, Vec<NodeId>)> {
+        let mut hosts = BTreeMap::<_, Vec<_>>::new();
+        for (source, volumes) in self.reported.iter().filter(|_| !self.deleted.is_empty()) {
+            let ReportSource::Store(key) = source else { continue };
+            let node = NodeId::from_name(key.trim_start_matches(STATUS_PREFIX));
+            for volume in volumes.iter().filter(|volume| self.is_deleted(**volume)) {
+                hosts.entry(*volume).or_default().push(node);
+            }
+        }
+        hosts.into_iter().filter(|(_, nodes)| nodes.len() > 1).collect()
     }
 
     pub fn has_deleted_in(&self, range: RangeInclusive<VolumeId>) -> bool {

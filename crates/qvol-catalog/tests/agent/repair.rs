@@ -316,7 +316,7 @@ fn report_of_a_dead_host_does_not_revive_a_deleted_volume() {
 }
 
 #[test]
-fn last_replica_is_deleted_only_if_the_store_has_its_tombstone() {
+fn tombstone_in_the_store_unlists_a_last_replica_and_does_not_delete_it() {
     let mut cluster = Cluster::new(5);
     for name in ["deleted", "kept"] {
         cluster.create_volume(0, name, &[1, 2, 3]).unwrap();
@@ -330,7 +330,8 @@ fn last_replica_is_deleted_only_if_the_store_has_its_tombstone() {
     }
     cluster.start_hosts(0..5);
     cluster.run_for(from_secs(120));
-    assert_eq!(Vec::from_iter(cluster.list_held_volumes().into_keys()), ["kept"]);
+    assert_eq!(Vec::from_iter(cluster.list_held_volumes().into_keys()), ["deleted", "kept"]);
+    assert_eq!(Vec::from_iter(cluster.list_volumes().into_keys()), ["kept"]);
 }
 
 #[test]

@@ -64,9 +64,11 @@ fn store_keeps_a_tombstone_for_an_absent_host_whose_peers_lose_theirs() {
     assert!(has_stored_tombstone(&cluster, volume));
     cluster.start_host(4);
     cluster.run_for(CONVERGENCE_TIME);
-    assert_eq!(cluster.list_held_volumes().len(), 0);
-    assert!(!has_stored_tombstone(&cluster, volume));
-    cluster.assert_converged();
+    // The store's word deletes no replica, and keeps this one from taking the name.
+    assert_eq!(cluster.get_host_status(4).replicas.len(), 1);
+    assert!(has_stored_tombstone(&cluster, volume));
+    assert_eq!(cluster.list_volumes().len(), 0);
+    assert_ne!(cluster.create_volume(0, "disk", &[]).unwrap().volume, volume);
 }
 
 #[test]
@@ -246,4 +248,39 @@ fn returning_host_lists_none_of_the_many_volumes_that_were_deleted_in_its_absenc
     cluster.start_host(3);
     cluster.wait_until("host 3 has synced", |it| it.get_catalog(3).volumes.len() < names.len());
     assert_eq!(cluster.get_catalog(3).volumes.len(), 0);
+}
+
+#[test]
+fn restored_volume_outlives_the_tombstones_of_the_store_and_of_a_later_host() {
+    let mut cluster = Cluster::new(4);
+    let volume = cluster.create_volume(0, "disk", &[0, 1, 2]).unwrap().volume;
+    cluster.run_for(from_secs(30));
+    cluster.kill_hosts(0..3);
+    let backups = [0, 1, 2].map(|index| cluster.hosts[index].disk.clone());
+    cluster.start_hosts(0..3);
+    cluster.run_for(from_secs(5));
+    let location = cluster.list_volumes()["disk"].get_location();
+    let call = qvol_core::VolumeCall::Move { from: get_node_id(2), to: Some(get_node_id(3)) };
+    cluster.run_call(0, qvol_core::Call::Volume(location, call)).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.delete_volume(0, "disk", false).unwrap();
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(has_stored_tombstone(&cluster, volume));
+    assert_eq!(cluster.get_host_status(3).deleted_volumes, [volume]);
+
+    cluster.kill_hosts(0..4);
+    for (host, backup) in cluster.hosts.iter_mut().zip(backups) {
+        host.disk = backup;
+    }
+    // A replica without a controller must not obey the store.
+    cluster.start_host(0);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    cluster.start_hosts(1..3);
+    cluster.run_for(from_secs(5));
+    cluster.start_host(3);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert_eq!([0, 1].map(|index| cluster.get_host_status(index).replicas.len()), [1, 1]);
+    assert_eq!(cluster.list_volumes()["disk"].volume, volume);
+    assert_eq!(count_host_tombstones(&mut cluster), 0);
+    assert!(!has_stored_tombstone(&cluster, volume));
 }

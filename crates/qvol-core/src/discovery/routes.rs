@@ -36,6 +36,12 @@ pub(crate) struct Route {
     wait: Option<(Duration, Duration)>,
 }
 
+impl Route {
+    pub fn outlives_deletion(&self, deletion: &VolumeConfig) -> bool {
+        self.config.as_ref().is_some_and(|known| known.outlives_deletion(deletion))
+    }
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Routes {
     by_volume: BTreeMap<VolumeId, Route>,
@@ -95,6 +101,7 @@ impl Routes {
         let mut is_news = route.config.as_ref().is_none_or(|known| known.version < config.version);
         if is_news {
             route.config = Some(config.clone());
+            route.is_deleted &= config.is_deleted;
             route.nodes = VolumeLocation::from(&**config).nodes;
             route.backoff.reset();
         }

@@ -223,7 +223,6 @@ impl Gateway {
                         current.limits = limits;
                         call = HostCall::StoreResyncOverride(*current);
                     }
-                    HostCall::TombstoneVolume(volume) => _ = self.controllers.remove(volume),
                     HostCall::ActivateVolume(config) => {
                         self.record_creator(config.volume, from.node)
                     }

@@ -235,12 +235,32 @@ impl Gateway {
         }
     }
 
+    fn list_locations(&self, volume: VolumeId) -> impl Iterator<Item = Location> {
+        let controller =
+            self.controllers.get(&volume).and_then(|it| it.get_location(&self.context));
+        self.shards.list_locations(&self.context, volume).chain(controller)
+    }
+
+    /// Whether `location` is a deletion from another history than the one that this node knows.
+    fn is_outlived_deletion(&self, location: &Location) -> bool {
+        let deletion = &*location.config;
+        // A quorum that has stored the deletion serves no other epoch. If the controller's progress
+        // is only out of date, the deletion is repeated after its lease.
+        let outlives_deletion = |Location { config, has_controller, .. }| {
+            config.outlives_deletion(deletion)
+                || (has_controller
+                    && !config.is_deleted
+                    && config.version.epoch != deletion.version.epoch)
+        };
+        let route = self.context.routes.get(deletion.volume);
+        deletion.is_deleted
+            && location.is_committed
+            && (route.is_some_and(|route| route.outlives_deletion(deletion))
+                || self.list_locations(deletion.volume).any(outlives_deletion))
+    }
+
     /// Returns the newest that this node holds or controls of `volume`.
     pub(super) fn get_location(&self, volume: VolumeId) -> Option<Location> {
-        let controller = self
-            .controllers
-            .get(&volume)
-            .and_then(|controller| controller.get_location(&self.context));
         // A serving controller's committed config is more use than the next one, which it has proposed.
         let get_rank = |location: &Location| {
             let Location { config, is_committed, .. } = location;
@@ -252,7 +272,7 @@ impl Gateway {
                 *is_committed,
             )
         };
-        self.shards.list_locations(&self.context, volume).chain(controller).max_by_key(get_rank)
+        self.list_locations(volume).filter(|it| !self.is_outlived_deletion(it)).max_by_key(get_rank)
     }
 
     /// Sends `message` to each local shard with a replica of `volume`.
@@ -279,6 +299,9 @@ impl Gateway {
     }
 
     pub(super) fn handle_location(&mut self, from: NodeId, location: Location) {
+        if self.is_outlived_deletion(&location) {
+            return;
+        }
         let (volume, epoch) = (location.config.volume, location.config.version.epoch);
         self.send_to_holders(volume, &Message::Location(location.clone()));
         let context = &mut self.context;

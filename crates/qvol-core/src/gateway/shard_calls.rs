@@ -185,7 +185,6 @@ fn choose_slots(
             slots.filter(|slot| shards.list_slots().any(|own| own == *slot)).collect()
         }
         HostCall::DiscardPendingReplica(volume) => find_pending(*volume),
-        HostCall::TombstoneVolume(volume) => shards.find_slots(|it| it.status.volume == *volume),
         HostCall::ConfirmRecordedDeletions(volumes) => shards.find_unrecorded_slots(volumes),
         HostCall::StartScrub(volume) => {
             shards.find_slots(|it| it.status.volume == *volume && it.is_intact)

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::Gateway;
 use crate::{
-    Endpoint, GatewayUpdate, Location, Message, NodeId, ShardUpdate, Slot, VolumeConfig,
-    VolumeLocation, WitnessedStamp, timing::ORPHAN_DELAY,
+    Endpoint, GatewayUpdate, Location, Message, NodeId, ShardUpdate, Slot, VolumeLocation,
+    WitnessedStamp, timing::ORPHAN_DELAY,
 };
 
 impl Gateway {
@@ -76,10 +76,12 @@ impl Gateway {
         for config in self.shards.list_orphans(&self.context, ORPHAN_DELAY) {
             let (context, volume) = (&mut self.context, config.volume);
             // The shard has missed the deletion, about which this gateway asks nobody again.
-            if let Some(route) = context.routes.get(volume).filter(|route| route.is_deleted) {
-                let config = route.config.clone().filter(|config| config.is_deleted);
-                let config = config.unwrap_or_else(|| VolumeConfig::for_deletion(volume).into());
-                let location = Location { config, is_committed: true, has_controller: false };
+            let route = context.routes.get(volume).filter(|route| route.is_deleted);
+            if let Some(deletion) = route.and_then(|route| route.config.clone())
+                && !config.outlives_deletion(&deletion)
+            {
+                let location =
+                    Location { config: deletion, is_committed: true, has_controller: false };
                 self.send_to_holders(volume, &Message::Location(location));
                 continue;
             }

@@ -208,9 +208,10 @@ impl VolumeConfig {
         Self { volume, name, size_bytes, voters, ..Self::default() }
     }
 
-    /// Returns the tombstone of a deleted volume whose last config is unknown.
-    pub(crate) fn for_deletion(volume: VolumeId) -> Self {
-        Self { volume, is_deleted: true, ..Self::default() }
+    /// Whether this config is from a history without the committed `deletion`, as after a restore of
+    /// the cluster. In the deletion's own history, every later config is a deletion too.
+    pub(crate) fn outlives_deletion(&self, deletion: &Self) -> bool {
+        !self.is_deleted && self.version > deletion.version
     }
 
     pub fn get_block_count(&self) -> u64 {

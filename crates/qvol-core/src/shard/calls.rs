@@ -108,7 +108,9 @@ fn run_call(
         HostCall::DiscardPendingReplica(volume) => {
             replicas.delete_replicas(disk, |replica| replica.is_pending(volume));
         }
-        HostCall::TombstoneVolume(volume) => replicas.record_volume_deletion(disk, volume),
+        HostCall::ForgetDeletion { volume, epoch } => {
+            replicas.tombstones.forget_deletion(&mut disk.storage, volume, epoch);
+        }
         HostCall::ConfirmRecordedDeletions(volumes) => {
             for volume in volumes {
                 replicas.tombstones.confirm_store(&mut disk.storage, volume);

@@ -178,11 +178,6 @@ impl Replicas {
         }
     }
 
-    pub fn record_volume_deletion(&mut self, disk: &mut Disk<impl Storage>, volume: VolumeId) {
-        let config = VolumeConfig::for_deletion(volume);
-        self.replace_with_tombstone(disk, &config, |replica| replica.record.volume == volume);
-    }
-
     /// Deletes the replicas that `location` proves to be obsolete, unless it retains them.
     pub fn retire_replicas(
         &mut self,
@@ -211,7 +206,9 @@ impl Replicas {
                 && !config.has_member(replica.id)
                 && config.get_retained(replica.id).is_none()
                 && replica.record.config.as_ref().is_some_and(|own| own.version <= config.version);
-            replica.record.volume == config.volume && (config.is_deleted || is_removed)
+            let is_deleted = config.is_deleted
+                && replica.record.config.as_ref().is_none_or(|own| !own.outlives_deletion(config));
+            replica.record.volume == config.volume && (is_deleted || is_removed)
         };
         if location.is_committed && self.values().any(is_obsolete) {
             tracing::info!(

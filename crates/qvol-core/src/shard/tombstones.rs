@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::records::save_record;
 use crate::{
-    Endpoint, EpochHistory, Member, Priority, RecordKey, ReplicaId, Storage, TombstoneCounts,
-    VolumeConfig, VolumeId, protocol::updates::TombstoneSummary,
+    Endpoint, Epoch, EpochHistory, Member, Priority, RecordKey, ReplicaId, Storage,
+    TombstoneCounts, VolumeConfig, VolumeId, protocol::updates::TombstoneSummary,
 };
 
 /// Bounds the work of one tick, and its WAL batch.
@@ -32,7 +32,7 @@ pub(super) struct Settlement {
 }
 
 impl Settlement {
-    /// Returns what `config` by itself has to wait for. One without a name came from the store.
+    /// Returns what `config` by itself has to wait for. One without a name is an earlier release's copy of the store's.
     fn new(sequence: u64, config: &VolumeConfig) -> Self {
         Self {
             sequence,
@@ -143,11 +143,7 @@ impl Tombstones {
         let volume = config.volume;
         let old = self.remove(volume);
         let config = match &old {
-            Some(Tombstone { config: old, .. })
-                if (old.is_deleted, old.version) >= (config.is_deleted, config.version) =>
-            {
-                old.clone()
-            }
+            Some(Tombstone { config: old, .. }) if old.version >= config.version => old.clone(),
             _ if config.is_deleted => Arc::new(VolumeConfig {
                 epoch_history: EpochHistory::default(),
                 events: Vec::new(),
@@ -226,6 +222,16 @@ impl Tombstones {
                 storage.request_sync();
             }
             self.settled.insert(rank);
+        }
+    }
+
+    /// Drops the deletion of `volume`, which has a majority in `epoch` of another history.
+    pub fn forget_deletion(&mut self, storage: &mut impl Storage, volume: VolumeId, epoch: Epoch) {
+        let config = self.by_volume.get(&volume).map(|tombstone| &tombstone.config);
+        // A deletion in that epoch is newer than the caller's knowledge.
+        if config.is_some_and(|config| config.is_deleted && config.version.epoch != epoch) {
+            self.remove(volume);
+            storage.delete_record(RecordKey::Tombstone(volume));
         }
     }
 

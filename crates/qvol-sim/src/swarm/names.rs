@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::HostCall;
+use qvol_core::{HostCall, ReplicaAction, ReplicaCommand};
 
 use super::Run;
 use crate::{VolumeIndex, from_millis};
@@ -26,11 +26,23 @@ impl Run {
         }
     }
 
-    fn apply_tombstone(&mut self, volume: VolumeIndex) {
+    /// Acts as `qvol volume delete --without-majority`.
+    fn discard_leftovers(&mut self, volume: VolumeIndex) {
         let id = self.world.get_volume(volume).id;
         for host in self.world.list_hosts() {
-            let result = self.world.call_host(host, HostCall::TombstoneVolume(id));
-            assert!(result.is_ok(), "the tombstone call returned {result:?}");
+            let replicas = self.world.get_host_status(host).replicas;
+            for replica in replicas.iter().filter(|it| it.volume == id) {
+                let call = match replica.config {
+                    None => HostCall::DiscardPendingReplica(id),
+                    Some(_) => HostCall::CommandReplica(ReplicaCommand {
+                        expected: replica.version,
+                        action: ReplicaAction::Discard,
+                        is_cancelled: false,
+                    }),
+                };
+                let result = self.world.call_host(host, call);
+                assert!(result.is_ok(), "the discard returned {result:?}");
+            }
         }
     }
 
@@ -51,7 +63,7 @@ impl Run {
         is_open.then(|| self.world.get_client_volume(client))
     }
 
-    /// Every replica must go. The store's tombstone is applied, as the catalog agent would, only if no
+    /// Every replica must go. The operator discards them only if no
     /// host knows of the deletion any more. That takes two disks that lost state or, if settled
     /// tombstones are forgotten, one that was rolled back to before its confirmation.
     fn check_deletion(&mut self, volume: VolumeIndex) {
@@ -71,7 +83,7 @@ impl Run {
         let may_forget = self.plan.world.settings.max_settled_tombstone_count == 0;
         let may_have_revived = may_forget && self.damage.has_reverted_disk();
         if !is_known && (may_have_revived || self.damage.count_losses() >= 2) {
-            self.apply_tombstone(volume);
+            self.discard_leftovers(volume);
         }
         self.world.wait_until_replica_count(volume, 0);
         if may_forget {

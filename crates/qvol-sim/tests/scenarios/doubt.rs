@@ -327,6 +327,7 @@ fn a_running_controller_readmits_a_copy_that_was_declared_exact() {
         assert_eq!(cluster.call_host(C, call), Ok(Reply::Done));
         cluster.run_for(TIMEOUT);
         assert_eq!(cluster.get_volume_status(A, VOLUME).unwrap().state, VolumeState::Healthy);
-        assert_eq!(cluster.count_epochs(VOLUME), epoch_count + 1);
+        // The first election may end before the copy has shown its raised promise.
+        assert!((1..=2).contains(&(cluster.count_epochs(VOLUME) - epoch_count)));
     });
 }

@@ -275,3 +275,46 @@ fn a_restored_replica_of_a_forgotten_volume_is_kept_and_serves_nothing() {
     assert!(!cluster.is_connected(client));
     assert_eq!([B, C].map(|host| cluster.list_replicas(VOLUME, host).len()), [1, 1]);
 }
+
+/// Deletes the volume after a move to D. Then restores A, B and C to before that, and writes, while D is down.
+fn restore_deleted_volume() -> (Cluster, Value) {
+    let options = WorldOptions { host_count: 4, skips_entry_checks: true, ..build_options() };
+    let mut cluster = Cluster::new(options, 16 * 4096);
+    cluster.wait_until_healthy(VOLUME);
+    let snapshots = [A, B, C].map(|host| cluster.take_snapshot(host).unwrap());
+    for host in [A, B, C, A, B, C] {
+        cluster.restart(host);
+        cluster.wait_until_healthy(VOLUME);
+    }
+    run_moves(&mut cluster, &[(C, D, [A, B, D])]);
+    delete_volume(&mut cluster, A);
+    cluster.wait_until_replica_count(VOLUME, 0);
+    cluster.run_for(TIMEOUT);
+    cluster.list_nodes().for_each(|node| cluster.cut_power(node));
+    snapshots.into_iter().for_each(|snapshot| cluster.restore_snapshot(snapshot));
+    for host in [A, B, C] {
+        cluster.remove_markers(host);
+        cluster.start_node(host);
+    }
+    cluster.run_for(from_millis(1000));
+    for host in [A, B, C] {
+        let boot_number = cluster.get_boot_number(host).unwrap();
+        cluster.call_host(host, HostCall::DeclareCopyExact { boot_number }).unwrap();
+    }
+    let client = cluster.attach_writer(A);
+    let value = cluster.write(client, X);
+    cluster.remove_client(client);
+    cluster.run_for(from_millis(500));
+    (cluster, value)
+}
+
+#[test]
+fn a_tombstone_from_before_a_restore_deletes_no_restored_replica() {
+    let (mut cluster, value) = restore_deleted_volume();
+    [A, B, C].into_iter().for_each(|host| cluster.cut_power(host));
+    [A, D].into_iter().for_each(|host| cluster.start_node(host));
+    cluster.run_for(TIMEOUT);
+    assert_eq!(cluster.list_replicas(VOLUME, A).len(), 1);
+    cluster.restore_all();
+    assert_eq!(cluster.read_via(A, X), value);
+}

@@ -28,7 +28,7 @@ fn a_frontend_cannot_call_hosts_or_declare_a_volume_deleted() {
     let (mut frontend, config) = start_frontend(&cluster);
     let deleted = Arc::new(VolumeConfig { is_deleted: true, ..(*config).clone() });
     for message in [
-        Message::CallHost { token: 1, call: HostCall::TombstoneVolume(config.volume) },
+        Message::CallHost { token: 1, call: HostCall::DiscardPendingReplica(config.volume) },
         Message::CallVolume { token: 1, volume: config.volume, call: VolumeCall::AbortMove },
         Message::Location(Location { config: deleted, is_committed: true, has_controller: true }),
     ] {

@@ -30,7 +30,7 @@ pub struct Pruner {
 
 impl Pruner {
     /// The survey must have merged the status records. A volume that one of them has would otherwise
-    /// be listed again, and its absent host would keep the replica.
+    /// be listed again.
     pub async fn prune_if_due(&mut self, context: &Context) -> Result<(), Failure> {
         if context.io.get_time() < self.next_time {
             return Ok(());

@@ -168,7 +168,7 @@ impl NewListings {
     }
 }
 
-/// Writes no tombstone, which would make a silent host delete what may be the last copy.
+/// Writes no tombstone, which would keep what may be the last copy from being recovered.
 async fn remove_listing(context: &Context, name: &str, volume: VolumeId) -> Result<(), StoreError> {
     let Some(entry) = context.io.get_entry(&get_volume_key(name)).await? else { return Ok(()) };
     if decode::<VolumeRecord>(&entry).is_none_or(|record| record.volume != volume) {

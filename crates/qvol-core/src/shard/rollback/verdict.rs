@@ -105,6 +105,9 @@ pub(crate) fn declare_copy_exact(
         if replica.record.condition == ReplicaCondition::Copied {
             has_copies = true;
             replica.record.condition = ReplicaCondition::Intact;
+            // A promise may always rise. This one follows the wall clock, so the volume's next config
+            // outranks every config, and any deletion, of a history that a restore has undone.
+            replica.record.promised.number = replica.record.promised.number.max(boot_number);
             replica.save(disk);
         }
     }

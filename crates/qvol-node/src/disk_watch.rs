@@ -88,9 +88,11 @@ impl DiskWatch {
 }
 
 fn start_probes(options: &MarkerOptions) -> io::Result<[DiskProbe; 2]> {
-    let (directory, options) = (options.directory.clone(), options.clone());
+    let (directory, wal_path) = (options.directory.clone(), options.get_wal_path());
+    // udev deletes the links to a device that has failed.
+    let wal_path = wal_path.canonicalize().unwrap_or(wal_path);
     Ok([
-        DiskProbe::start(move |_| vec![options.get_wal_path()])?,
+        DiskProbe::start(move |_| vec![wal_path.clone()])?,
         DiskProbe::start(move |disk| {
             // The marker has only one block.
             let catalog_paths = list_catalog_paths(&directory);

@@ -15,7 +15,7 @@ pub enum DiskMode {
     Active,
     /// It admits no new replica, and the controllers replace its voters.
     Draining,
-    /// It never opens again, and no other disk gets its slot.
+    /// It opens again only if the operator adds or restores it, and no new disk gets its slot.
     Removed,
 }
 

@@ -28,6 +28,7 @@ pub use catalog_cache::{ADDRESS_FILE, CATALOG_FILE, load_catalog};
 pub use disk_watch::{FileCheck, FileState};
 pub use handle::{CatalogHandle, Handle};
 pub use host::Host;
+pub use marker_files::lacks_markers;
 pub use options::{MarkerOptions, NbdOptions, Options};
 pub use restart::{RestartError, SavedHost, SuspendedHost, suspend_host};
 pub use shards::{DiskOpenError, DiskOpener, ShardError, Shards};

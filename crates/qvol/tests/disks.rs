@@ -99,7 +99,6 @@ fn add_refuses_a_directory_that_is_in_use() {
         (&own[0], "already the directory of disk 0"),
         (&link, "same directory as disk 0"),
         (&own[0].join("inner"), "inside the data directory"),
-        (&own[1], "was removed"),
         (&other[1], "another host"),
         (&"relative".into(), "must be absolute"),
     ] {
@@ -110,6 +109,62 @@ fn add_refuses_a_directory_that_is_in_use() {
     }
     assert_eq!(fs::read_dir(&used).unwrap().count(), 1);
     assert_eq!(list_disks(&cluster), ["0 up 0"]);
+}
+
+#[test]
+fn removed_disk_opens_only_when_it_is_added_again() {
+    let cluster = start_cluster("10m");
+    let paths = cluster.get_node("node1").data_dirs;
+    cluster.run(&["disk", "drain", "node1", "1"]);
+    cluster.run(&["disk", "remove", "node1", "1"]);
+    restart_node(&cluster, || {});
+    wait_for_disks(&cluster, &["0 up 4"]);
+    assert_eq!(cluster.run_json(&["disk", "add", "node1", paths[1].to_str().unwrap()])["slot"], 1);
+    cluster.run(&["disk", "drain", "node1", "0"]);
+    restart_node(&cluster, || {});
+    wait_for_disks(&cluster, &["0 draining 0", "1 up 4"]);
+    check_data(&cluster);
+}
+
+#[test]
+fn added_disk_opens_at_the_path_of_a_removed_one() {
+    let cluster = start_cluster("10m");
+    let (paths, added_path) =
+        (cluster.get_node("node1").data_dirs, cluster.get_directory().join("added"));
+    cluster.run(&["disk", "add", "node1", added_path.to_str().unwrap()]);
+    cluster.run(&["disk", "drain", "node1", "1", "--no-wait"]);
+    cluster.run(&["disk", "drain", "node1", "0"]);
+    wait_for_disks(&cluster, &["0 draining 0", "1 draining 0", "2 up 4"]);
+    cluster.run(&["disk", "remove", "node1", "0"]);
+    restart_node(&cluster, || {
+        move_directory(&paths[0], &paths[0].with_extension("removed"));
+        move_directory(&added_path, &paths[0]);
+    });
+    wait_for_disks(&cluster, &["1 draining 0", "2 up 4"]);
+    check_data(&cluster);
+}
+
+#[test]
+fn disk_that_another_host_has_opened_does_not_carry_its_removals() {
+    let cluster = start_cluster("10m");
+    let [own, other] = ["node1", "node2"].map(|node| cluster.get_node(node).data_dirs);
+    cluster.run(&["disk", "drain", "node2", "1"]);
+    cluster.run(&["disk", "remove", "node2", "1"]);
+    let read_backup = |directory: &Path| read_table(&directory.join("disks.json")).unwrap();
+    let backup = read_backup(&own[0]);
+    for directory in [&other[0], &own[0]] {
+        cluster.control_nodes("stop", &["node1", "node2"]);
+        let temporary_path = own[0].with_extension("moved");
+        move_directory(&own[0], &temporary_path);
+        move_directory(&other[0], &own[0]);
+        move_directory(&temporary_path, &other[0]);
+        cluster.control_nodes("start", &["node1", "node2"]);
+        // A backup follows the start at once.
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        assert_eq!(read_backup(directory), backup);
+    }
+    wait_for_disks(&cluster, &["0 up 2", "1 up 2"]);
+    check_data(&cluster);
 }
 
 #[test]

@@ -102,7 +102,7 @@ impl AbsenceChecks {
     }
 }
 
-/// A removed disk never opens again, and a removed host returns only with empty disks.
+/// A removed host returns only with empty disks. A removed disk that is added again may keep a leftover.
 fn is_removed(context: &Context, member: &Member) -> bool {
     // The record of an earlier generation says nothing about the disks of the member's.
     let host = context.hosts.get(&member.node).filter(|it| it.generation >= member.host_generation);

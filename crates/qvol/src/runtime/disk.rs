@@ -20,7 +20,7 @@ use rustix::io::Errno;
 
 use super::{
     disk_files::DiskFile,
-    disks::label::{DirectoryContent, Label},
+    disks::label::{DirectoryContent, Label, LabelId},
     mounts,
 };
 use crate::{config::NodeConfig, files};
@@ -36,6 +36,8 @@ pub struct DataDirectory {
     pub config: NodeConfig,
     pub identity: Identity,
     pub slot: Slot,
+    /// For a label that has none.
+    pub label_id: LabelId,
     pub may_format: bool,
     /// The node pins the disk if it may, and otherwise waits for `qvol pin`.
     pub is_pin_required: bool,
@@ -102,7 +104,8 @@ impl DiskOpener for DataDirectory {
     type Storage = MappedEngine<FileDisk>;
 
     fn open_storage(&mut self) -> Result<(Self::Storage, Option<RawFd>), DiskOpenError> {
-        let engine = open_storage(&self.config, &self.identity, Some(self.slot), self.may_format)
+        let assignment = Some((self.slot, self.label_id));
+        let engine = open_storage(&self.config, &self.identity, assignment, self.may_format)
             .map_err(|error| self.classify_error(error))?;
         if self.is_pin_required {
             // Without the privilege, `qvol pin --watch` does it.
@@ -229,9 +232,10 @@ pub fn check_directories(
 fn open_storage(
     config: &NodeConfig,
     identity: &Identity,
-    slot: Option<Slot>,
+    assignment: Option<(Slot, LabelId)>,
     may_format: bool,
 ) -> anyhow::Result<MappedEngine<FileDisk>> {
+    let (slot, id) = assignment.unzip();
     let (directory, cluster) = (&config.data_directory, identity.cluster);
     let recorded_cluster = read_cluster_id(directory)?;
     check_cluster_id(directory, recorded_cluster, cluster)?;
@@ -267,12 +271,15 @@ fn open_storage(
     let engine = MappedEngine::open(disk, options)?;
     // Before the cluster's id, with which a directory that has no label counts as the first disk.
     let is_new = matches!(content, DirectoryContent::Unused | DirectoryContent::NewDevice);
-    if content.get_slot().is_none() && (slot.is_some() || is_new) {
-        match (Label { host: identity.name.clone(), slot, generation: identity.generation })
-            .write(directory)
-        {
+    let lacks_id = content.get_own_label(identity).is_some_and(|label| label.id.is_none());
+    if is_new || (slot.is_some() && (content.get_slot().is_none() || lacks_id)) {
+        let label =
+            Label { host: identity.name.clone(), slot, generation: identity.generation, id };
+        match label.write(directory) {
             // A full disk must still open.
-            Err(error) if slot == Some(Slot::default()) => tracing::warn!("{error:#}"),
+            Err(error) if slot == Some(content.get_slot().unwrap_or_default()) => {
+                tracing::warn!("{error:#}")
+            }
             result => result?,
         }
     }

@@ -36,15 +36,22 @@ pub(super) fn read_backup(
     content: &DirectoryContent,
     identity: &Identity,
 ) -> Option<DiskTable> {
-    let DirectoryContent::Labeled(label) = content else { return None };
-    let is_own = (&label.host, label.generation) == (&identity.name, identity.generation)
-        && read_cluster_id(directory).ok()? == Some(identity.cluster);
-    let bytes = BACKUP_FILE.read(directory).ok().filter(|_| is_own)?;
-    serde_json::from_slice(&bytes).ok()
+    let label = content.get_own_label(identity)?;
+    read_cluster_id(directory).ok().filter(|cluster| *cluster == Some(identity.cluster))?;
+    let table: DiskTable = serde_json::from_slice(&BACKUP_FILE.read(directory).ok()?).ok()?;
+    // A table that does not have this disk is another machine's.
+    table.entries.get(&label.slot?).filter(|entry| entry.may_be_disk(label.id))?;
+    Some(table)
 }
 
-fn write_backup(directory: &Path, slot: Slot, table: &DiskTable) -> anyhow::Result<()> {
-    let found_slot = DirectoryContent::read(directory)?.get_slot();
+fn write_backup(
+    directory: &Path,
+    slot: Slot,
+    identity: &Identity,
+    table: &DiskTable,
+) -> anyhow::Result<()> {
+    let content = DirectoryContent::read(directory)?;
+    let found_slot = content.get_own_label(identity).and_then(|label| label.slot);
     ensure!(found_slot == Some(slot), "{} lacks the label of disk {slot}", directory.display());
     BACKUP_FILE.write(directory, &serde_json::to_string_pretty(table)?)
 }
@@ -62,9 +69,9 @@ impl DiskManager {
                 BackupState::Writing | BackupState::Failed => false,
             };
             let Some(path) = self.find_path(slot).filter(|_| is_due) else { continue };
-            let table = table.clone();
+            let (table, identity) = (table.clone(), self.set.identity.clone());
             let result = self.spawn_task(move || {
-                let result = write_backup(&path, slot, &table);
+                let result = write_backup(&path, slot, &identity, &table);
                 let state = result.map_or(BackupState::Failed, |()| BackupState::Written(table));
                 Event::BackedUp(slot, state)
             });
@@ -94,6 +101,7 @@ impl DiskManager {
         tracing::warn!("restoring the table of disks from its backup on a disk");
         let paths: Vec<PathBuf> = table.list_start_paths(&self.set.config.list_data_directories());
         self.set.table = table;
+        self.removed_paths = self.set.list_removed_paths();
         self.retain_directories(|path, state| {
             paths.iter().any(|it| it == path) || matches!(state, DirectoryState::Assigned(_))
         });

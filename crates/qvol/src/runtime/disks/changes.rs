@@ -3,7 +3,7 @@
 use std::{
     path::{Component, Path, PathBuf},
     thread,
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail, ensure};
@@ -58,8 +58,7 @@ impl DiskManager {
 
     /// Keeps `table` only if it can be saved.
     fn replace_table(&mut self, mut table: DiskTable) -> anyhow::Result<()> {
-        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        table.version = unix_time.max(table.version.saturating_add(1));
+        table.raise_version();
         let old_table = std::mem::replace(&mut self.set.table, table);
         self.save_table().inspect_err(|_| self.set.table = old_table)
     }
@@ -99,6 +98,16 @@ impl DiskManager {
         Ok(())
     }
 
+    /// Whether `path` is one of the host's directories, and does not hold a removed disk.
+    fn is_path_taken(&self, path: &Path) -> bool {
+        self.directories.get(path).is_some_and(|state| match state {
+            DirectoryState::Read(DirectoryContent::Labeled(label)) => {
+                !self.set.table.is_removed_disk(label)
+            }
+            _ => true,
+        })
+    }
+
     /// Returns the slot if an earlier copy of `request` has added the disk.
     fn start_addition(&mut self, request: &DiskRequest) -> anyhow::Result<Option<Slot>> {
         let (path, request_id) = parse_addition(request)?;
@@ -106,8 +115,7 @@ impl DiskManager {
         if table.added_paths.get(&path) == Some(&request_id) {
             return Ok(table.find_slot(&path));
         }
-        if let Some(slot) = table.find_slot(&path).filter(|_| self.directories.contains_key(&path))
-        {
+        if let Some(slot) = table.find_slot(&path).filter(|_| self.is_path_taken(&path)) {
             bail!("{} is already the directory of disk {slot}", path.display());
         }
         ensure!(
@@ -136,13 +144,12 @@ impl DiskManager {
     ) {
         let result = parse_addition(&request).and_then(|(path, request_id)| {
             self.preparing_path.take_if(|(other, _)| *other == path);
-            let state = DirectoryState::Read(content?);
+            let content = content?;
+            ensure!(!self.is_path_taken(&path), "{} is already a disk", path.display());
             let (mut table, mut directories) = (self.set.table.clone(), self.directories.clone());
-            ensure!(
-                directories.insert(path.clone(), state.clone()).is_none(),
-                "{} is already a disk",
-                path.display()
-            );
+            content.get_own_label(&self.set.identity).inspect(|label| table.undo_removal(label));
+            let state = DirectoryState::Read(content);
+            directories.insert(path.clone(), state.clone());
             table.reserve_slot(&path);
             let slot = table.choose_slot(&self.set.identity.name, &path, &directories);
             let slot = (slot.map_err(anyhow::Error::msg)?)

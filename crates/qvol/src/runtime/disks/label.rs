@@ -22,7 +22,13 @@ pub struct Label {
     /// See [`qvol_core::HostInfo::generation`].
     #[serde(default)]
     pub generation: u32,
+    /// Tells the disks apart that have had one slot. `None` until a node opens the disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<LabelId>,
 }
+
+/// Random.
+pub type LabelId = u64;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum DirectoryContent {
@@ -81,6 +87,12 @@ impl DirectoryContent {
             directory.display()
         );
         Ok(())
+    }
+
+    /// Returns the label, unless the disk is from another host or from before a removal of this one.
+    pub fn get_own_label(&self, identity: &Identity) -> Option<&Label> {
+        let Self::Labeled(label) = self else { return None };
+        ((&label.host, label.generation) == (&identity.name, identity.generation)).then_some(label)
     }
 
     pub fn get_slot(&self) -> Option<Slot> {

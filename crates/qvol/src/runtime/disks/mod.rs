@@ -23,8 +23,8 @@ use qvol_transport::credentials::Identity;
 
 use self::{
     backups::{BackupState, read_backup},
-    label::DirectoryContent,
-    table::{Directories, DirectoryState, DiskTable},
+    label::{DirectoryContent, LabelId},
+    table::{Directories, DirectoryState, DiskEntry, DiskTable},
 };
 use super::{
     cache_directory::get_cache_directory,
@@ -58,6 +58,8 @@ pub struct DiskSet {
     pub is_pin_required: bool,
     table: DiskTable,
     paths: Vec<PathBuf>,
+    /// The operator has deleted the markers, as after a restore of the disks.
+    is_restored: bool,
 }
 
 impl DiskSet {
@@ -72,7 +74,14 @@ impl DiskSet {
             is_pin_required: false,
             table,
             paths,
+            is_restored: qvol_node::lacks_markers(&config.state_directory.join(&identity.name)),
         }
+    }
+
+    /// Returns the paths of the config at which only a removed disk was last found.
+    fn list_removed_paths(&self) -> BTreeSet<PathBuf> {
+        let paths = self.config.list_data_directories().into_iter();
+        paths.filter(|path| self.table.is_removed_path(path)).collect()
     }
 
     pub fn list_paths(&self) -> &[PathBuf] {
@@ -105,6 +114,9 @@ impl DiskSet {
             backups: BTreeMap::new(),
             is_table_missing: self.table.entries.values().all(|it| it.is_provisional),
             reading_paths: BTreeSet::new(),
+            removed_paths: self.list_removed_paths(),
+            opening_ids: BTreeMap::new(),
+            start_time: Instant::now(),
             preparing_path: None,
             errors: BTreeMap::new(),
             unsettled_paths: self.paths.iter().cloned().collect(),
@@ -128,7 +140,7 @@ fn get_table_path(config: &NodeConfig, identity: &Identity) -> PathBuf {
 fn load_table(config: &NodeConfig, identity: &Identity) -> DiskTable {
     let path = get_table_path(config, identity);
     let result = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
-    result.unwrap_or_else(|error| {
+    let mut table: DiskTable = result.unwrap_or_else(|error| {
         if error.kind() != io::ErrorKind::NotFound {
             tracing::warn!(
                 path = %path.display(), %error,
@@ -136,7 +148,12 @@ fn load_table(config: &NodeConfig, identity: &Identity) -> DiskTable {
             );
         }
         DiskTable::default()
-    })
+    });
+    // A removed host joins again with other disks.
+    if table.generation.is_some_and(|generation| generation < identity.generation) {
+        table = DiskTable::default();
+    }
+    DiskTable { generation: Some(identity.generation), ..table }
 }
 
 struct DiskManager {
@@ -148,6 +165,11 @@ struct DiskManager {
     directories: Directories,
     /// Each has a thread that reads its label.
     reading_paths: BTreeSet<PathBuf>,
+    /// The config's paths of removed disks, until each is read. Another disk may be mounted there.
+    removed_paths: BTreeSet<PathBuf>,
+    /// The table gets each once its disk has opened.
+    opening_ids: BTreeMap<Slot, LabelId>,
+    start_time: Instant,
     /// The directory that a thread formats for `qvol disk add`, and since when.
     preparing_path: Option<(PathBuf, Instant)>,
     /// Why a directory does not serve.
@@ -204,6 +226,7 @@ impl DiskManager {
             Event::Read(path, result, backup) => {
                 self.reading_paths.remove(&path);
                 backup.inspect(|backup| self.restore_backup(backup));
+                self.check_removed_path(&path, &result);
                 let Some(state) = self.directories.get_mut(&path) else { return };
                 match result {
                     _ if matches!(state, DirectoryState::Assigned(_)) => {}
@@ -227,6 +250,42 @@ impl DiskManager {
         }
     }
 
+    /// Makes a directory of `path` if it was that of a removed disk, and now holds another of this host.
+    fn check_removed_path(&mut self, path: &Path, content: &io::Result<DirectoryContent>) {
+        // A disk may yet be mounted at an unused path.
+        if matches!(content, Ok(DirectoryContent::Unused)) || !self.removed_paths.remove(path) {
+            return;
+        }
+        let label = content.as_ref().ok().and_then(|it| it.get_own_label(&self.set.identity));
+        if label.is_some_and(|it| it.slot.is_some() && !self.set.table.is_removed_disk(it)) {
+            self.directories.entry(path.into()).or_insert(DirectoryState::Reading);
+        } else if self.set.table.is_removed_path(path) {
+            tracing::warn!(path = %path.display(), "ignoring the path of a removed disk; delete it from the config, or run `qvol disk add`");
+        }
+    }
+
+    /// Drops each added path that is unused although every disk is open, since its disk has moved.
+    fn drop_vacated_paths(&mut self) {
+        let is_vacated = |(path, state): &(&PathBuf, &DirectoryState)| {
+            let table = &self.set.table;
+            let is_found = |(slot, entry): (&Slot, &DiskEntry)| {
+                entry.is_provisional
+                    || entry.mode == DiskMode::Removed
+                    || self.find_path(*slot).is_some()
+            };
+            **state == DirectoryState::Read(DirectoryContent::Unused)
+                && table.added_paths.contains_key(*path)
+                && table.entries.iter().all(is_found)
+        };
+        for path in
+            Vec::from_iter(self.directories.iter().filter(is_vacated).map(|it| it.0.clone()))
+        {
+            self.set.table.added_paths.remove(&path);
+            self.set.table.entries.retain(|_, entry| !(entry.is_provisional && entry.path == path));
+            self.retain_directories(|other, _| other != path);
+        }
+    }
+
     fn find_path(&self, slot: Slot) -> Option<PathBuf> {
         let mut directories = self.directories.iter();
         directories.find(|it| *it.1 == DirectoryState::Assigned(slot)).map(|it| it.0.clone())
@@ -235,7 +294,9 @@ impl DiskManager {
     fn finish_start(&mut self, slot: Slot, result: Result<(), ShardError>) {
         let Some(path) = self.find_path(slot) else { return };
         self.unsettled_paths.remove(&path);
+        let id = self.opening_ids.remove(&slot);
         let Err(error) = result else {
+            self.set.table.entries.entry(slot).and_modify(|entry| entry.id = id.or(entry.id));
             self.backups.entry(slot).or_default();
             return drop(self.errors.remove(&path));
         };
@@ -266,8 +327,10 @@ impl DiskManager {
     }
 
     fn start_reads(&mut self) {
-        for (path, state) in &self.directories {
-            if !matches!(state, DirectoryState::Assigned(_)) && !self.reading_paths.contains(path) {
+        let closed =
+            self.directories.iter().filter(|it| !matches!(it.1, DirectoryState::Assigned(_)));
+        for path in closed.map(|(path, _)| path).chain(&self.removed_paths) {
+            if !self.reading_paths.contains(path) {
                 let (own_path, identity) = (path.clone(), self.set.identity.clone());
                 let read_label = move || {
                     let result = DirectoryContent::read(&own_path);
@@ -300,10 +363,28 @@ impl DiskManager {
         if may_lack_removal && self.directories.values().any(|it| *it == DirectoryState::Reading) {
             return;
         }
+        let is_reading_removed_path = self.start_time.elapsed() < READ_INTERVAL
+            && !self.removed_paths.is_disjoint(&self.reading_paths);
         // A directory that takes its slot can leave an earlier one without an entry.
         for path in paths.iter().chain(&paths) {
+            self.drop_vacated_paths();
+            let Some(state) = self.directories.get(path) else { continue };
             self.set.table.reserve_slot(path);
-            let DirectoryState::Read(content) = &self.directories[path] else { continue };
+            let DirectoryState::Read(content) = state else { continue };
+            if content.get_slot().is_none() && is_reading_removed_path {
+                continue;
+            }
+            // A backup from before the disk's removal has been restored onto its successor.
+            if let Some(label) = content.get_own_label(&self.set.identity)
+                && self.set.is_restored
+                && self.set.table.entries.values().any(|it| {
+                    it.path == *path && !it.is_provisional && it.mode != DiskMode::Removed
+                })
+                && let Some(slot) = label.slot.filter(|_| self.set.table.is_removed_disk(label))
+            {
+                self.set.table.undo_removal(label);
+                self.set.table.assign_slot(slot, path);
+            }
             let is_unused = *content == DirectoryContent::Unused;
             let result = match self.set.table.choose_slot(
                 &self.set.identity.name,
@@ -328,10 +409,18 @@ impl DiskManager {
         let DiskSet { config, identity, may_format, paths, .. } = &self.set;
         let start_count = paths.iter().any(|it| it == path).then_some(paths.len());
         let (error_sender, start_sender) = (self.sender.clone(), self.sender.clone());
+        // The slot keeps its id beside a disk of another host, and a new disk gets a new one.
+        let label_id = match &self.directories[path] {
+            DirectoryState::Read(content @ DirectoryContent::Labeled(_)) => content
+                .get_own_label(identity)
+                .map(|label| label.id.unwrap_or_else(|| fastrand::u64(..))),
+            _ => Some(fastrand::u64(..)),
+        };
         let opener = DataDirectory {
             config: config.for_disk(path, start_count),
             identity: identity.clone(),
             slot,
+            label_id: label_id.unwrap_or_else(|| fastrand::u64(..)),
             may_format: *may_format,
             is_pin_required: self.set.is_pin_required,
             on_failure: std::sync::Arc::new(move |it| {
@@ -348,6 +437,7 @@ impl DiskManager {
         };
         let on_start = move |result| _ = start_sender.send(Event::Started(slot, result));
         self.shards.start_shard(slot, opener, Some(marker), on_start)?;
+        self.opening_ids.extend(label_id.map(|id| (slot, id)));
         self.set.table.assign_slot(slot, path);
         self.directories.insert(path.into(), DirectoryState::Assigned(slot));
         Ok(())

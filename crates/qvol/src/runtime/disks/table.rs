@@ -3,12 +3,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use qvol_core::{DiskMode, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::label::DirectoryContent;
+use super::label::{DirectoryContent, Label, LabelId};
 use crate::files;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +20,16 @@ pub struct DiskEntry {
     /// The entry only stands for a directory that has no slot yet, and is not saved.
     #[serde(skip)]
     pub is_provisional: bool,
+    /// Of the disk that last opened in the slot. An earlier release records none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<LabelId>,
+}
+
+impl DiskEntry {
+    /// A label loses its id to damage, or to the restore of an old backup.
+    pub fn may_be_disk(&self, id: Option<LabelId>) -> bool {
+        self.id.zip(id).is_none_or(|(own, other)| own == other)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,6 +40,9 @@ pub struct DiskTable {
     /// Grows with each operator's change. It is at least the Unix time, which outlasts a lost table.
     #[serde(default)]
     pub version: u64,
+    /// See [`qvol_core::HostInfo::generation`]. An earlier release records none.
+    #[serde(default)]
+    pub generation: Option<u32>,
 }
 
 /// What is known of one of the host's directories.
@@ -49,15 +63,16 @@ impl DiskTable {
         files::write_atomically(path, &serde_json::to_string_pretty(self)?, files::PUBLIC_MODE)
     }
 
-    /// Takes the entries that only `backup` has, and its modes if it is newer. It removes none of
+    /// Takes the entries that only `backup` has, and its modes of the same disks if it is newer. It removes none of
     /// `open_slots`, because such a disk may have new replicas.
     pub fn merge_backup(&mut self, backup: &Self, open_slots: &BTreeSet<Slot>) {
         for (slot, saved) in &backup.entries {
             let is_new = !self.entries.contains_key(slot);
             let entry = self.entries.entry(*slot).or_insert_with(|| saved.clone());
             let is_open = saved.mode == DiskMode::Removed && open_slots.contains(slot);
-            if backup.version > self.version && entry.mode != DiskMode::Removed && !is_open {
-                entry.mode = saved.mode;
+            let is_same_disk = entry.id.is_none() || entry.id == saved.id;
+            if backup.version > self.version && is_same_disk && !is_open {
+                (entry.mode, entry.id) = (saved.mode, saved.id);
             }
             if is_new && let Some(request_id) = backup.added_paths.get(&saved.path) {
                 self.added_paths.insert(saved.path.clone(), *request_id);
@@ -72,11 +87,7 @@ impl DiskTable {
     pub fn list_start_paths(&mut self, configured_paths: &[PathBuf]) -> Vec<PathBuf> {
         let mut paths = Vec::new();
         for path in configured_paths.iter().chain(self.added_paths.keys()) {
-            let is_removed =
-                self.find_slot(path).is_none() && self.entries.values().any(|it| it.path == *path);
-            if is_removed {
-                tracing::warn!(path = %path.display(), "ignoring the path of a removed disk; delete it from the config, or run `qvol disk add`");
-            } else if !paths.contains(path) {
+            if !self.is_removed_path(path) && !paths.contains(path) {
                 paths.push(path.clone());
             }
         }
@@ -93,6 +104,35 @@ impl DiskTable {
         paths
     }
 
+    /// Whether only a removed disk was last found at `path`.
+    pub fn is_removed_path(&self, path: &Path) -> bool {
+        self.find_slot(path).is_none() && self.entries.values().any(|it| it.path == path)
+    }
+
+    /// Whether the disk of `label` was removed, and not just another one that had its slot.
+    pub fn is_removed_disk(&self, label: &Label) -> bool {
+        let entry = label.slot.and_then(|slot| self.entries.get(&slot));
+        // A disk gets its id when it opens, which it cannot have done after its removal.
+        entry.is_some_and(|it| {
+            it.mode == DiskMode::Removed && label.id.is_none_or(|id| it.id == Some(id))
+        })
+    }
+
+    /// Undoes the removal of the disk of `label`, if there was one. Its replicas are then like those
+    /// of any disk that was absent.
+    pub fn undo_removal(&mut self, label: &Label) {
+        if let Some(slot) = label.slot.filter(|_| self.is_removed_disk(label)) {
+            tracing::warn!(%slot, "using a removed disk again");
+            self.entries.entry(slot).and_modify(|entry| entry.mode = DiskMode::Active);
+            self.raise_version();
+        }
+    }
+
+    pub fn raise_version(&mut self) {
+        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        self.version = unix_time.max(self.version.saturating_add(1));
+    }
+
     /// Returns the slot of the disk that was last found at `path`, unless that is removed.
     pub fn find_slot(&self, path: &Path) -> Option<Slot> {
         let mut entries = self.entries.iter();
@@ -103,8 +143,12 @@ impl DiskTable {
     pub fn reserve_slot(&mut self, path: &Path) -> Option<Slot> {
         self.find_slot(path).or_else(|| {
             let slot = (0..=u8::MAX).map(Slot).find(|slot| !self.entries.contains_key(slot))?;
-            let entry =
-                DiskEntry { path: path.into(), mode: DiskMode::Active, is_provisional: true };
+            let entry = DiskEntry {
+                path: path.into(),
+                mode: DiskMode::Active,
+                is_provisional: true,
+                id: None,
+            };
             self.entries.insert(slot, entry);
             Some(slot)
         })
@@ -112,9 +156,11 @@ impl DiskTable {
 
     /// Records that the disk of `slot` is at `path`.
     pub fn assign_slot(&mut self, slot: Slot, path: &Path) {
-        let mode = self.entries.get(&slot).map(|entry| entry.mode).unwrap_or_default();
+        // Only another disk than the removed one gets here.
+        let old = self.entries.get(&slot).filter(|entry| entry.mode != DiskMode::Removed);
+        let (mode, id) = old.map(|entry| (entry.mode, entry.id)).unwrap_or_default();
         self.entries.retain(|_, entry| !(entry.is_provisional && entry.path == path));
-        self.entries.insert(slot, DiskEntry { path: path.into(), mode, is_provisional: false });
+        self.entries.insert(slot, DiskEntry { path: path.into(), mode, is_provisional: false, id });
     }
 
     pub fn without_provisional_entries(&self) -> Self {
@@ -195,11 +241,16 @@ impl DiskTable {
                 label.host
             ));
         }
-        if entry.is_some_and(|entry| entry.mode == DiskMode::Removed) {
+        let is_removed = match state {
+            DirectoryState::Read(DirectoryContent::Labeled(label)) => self.is_removed_disk(label),
+            _ => entry.is_some_and(|entry| entry.mode == DiskMode::Removed),
+        };
+        if is_removed {
             return Err(format!(
-                "{name} holds disk {slot}, which was removed; empty it before its next use"
+                "{name} holds disk {slot}, which was removed; `qvol disk add` uses it again with its data"
             ));
         }
+        let entry = entry.filter(|entry| entry.mode != DiskMode::Removed);
         let is_last_path = |other: &Path| entry.is_some_and(|entry| entry.path == other);
         let is_preferred = |(other, state): &(&PathBuf, &DirectoryState)| {
             (is_last_path(other) && (!is_unlabeled(state) || is_unlabeled(&directories[path])))
@@ -218,10 +269,10 @@ impl DiskTable {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::label::Label, *};
+    use super::*;
 
     fn build_state(host: &str, slot: Option<u8>) -> DirectoryState {
-        let label = Label { host: host.into(), slot: slot.map(Slot), generation: 0 };
+        let label = Label { host: host.into(), slot: slot.map(Slot), generation: 0, id: None };
         DirectoryState::Read(DirectoryContent::Labeled(label))
     }
 
@@ -329,5 +380,30 @@ mod tests {
         let outcomes = start_host(&mut table, &states);
         assert!(outcomes[0].contains("disk 3 of host other"), "{outcomes:?}");
         assert!(outcomes[1].contains("was removed"), "{outcomes:?}");
+    }
+
+    #[test]
+    fn removal_applies_only_to_the_disk_with_its_id() {
+        let set_entry = |table: &mut DiskTable, mode, id| {
+            let entry = table.entries.get_mut(&Slot(0)).unwrap();
+            (entry.mode, entry.id) = (mode, id);
+        };
+        let mut own = create_table();
+        set_entry(&mut own, DiskMode::Active, Some(1));
+        for removed_id in [None, Some(2)] {
+            let mut predecessor = DiskTable { version: 1, ..create_table() };
+            set_entry(&mut predecessor, DiskMode::Removed, removed_id);
+            let mut merged = own.clone();
+            merged.merge_backup(&predecessor, &BTreeSet::new());
+            assert_eq!(merged.entries, own.entries);
+
+            // The host has lost its own table.
+            let build_label =
+                |id| Label { host: "own".into(), slot: Some(Slot(0)), generation: 0, id };
+            assert!(predecessor.is_removed_disk(&build_label(removed_id)));
+            let state = DirectoryState::Read(DirectoryContent::Labeled(build_label(Some(1))));
+            assert_eq!(start_host(&mut predecessor, &[("a", state)]), ["0"]);
+            assert_eq!(predecessor.entries[&Slot(0)].mode, DiskMode::Active);
+        }
     }
 }

@@ -1,11 +1,12 @@
 //! Replaces the CA in steps, each of which waits for the hosts and clients that it would lock out.
 
-use std::{cell::LazyCell, fs, path::PathBuf};
+use std::{cell::LazyCell, collections::BTreeSet, fs, net::IpAddr, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
-use qvol_admin::{CertificateReport, Client, HostReport, HostState};
+use qvol_admin::{CertificateReport, Client, ClientRole, HostReport, HostState};
 use qvol_catalog::IntentKind;
+use qvol_core::{ClientId, Peer};
 use qvol_transport::credentials::{Authority, CA_CERTIFICATE_FILE, CA_KEY_FILE, Role};
 
 use super::{admin::poll_until, print_text};
@@ -20,7 +21,7 @@ const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----";
 #[derive(clap::Args)]
 pub struct RotationArgs {
     step: RotationStep,
-    /// Do not wait for the hosts and connected clients that this step locks out
+    /// Do not wait for the hosts and clients that this step locks out
     #[arg(long)]
     force: bool,
 }
@@ -101,7 +102,7 @@ impl RotationArgs {
             back up credentials/ca again.")
     }
 
-    /// Waits until every host `is_host_ready`, and every connected client is of `new_authority`.
+    /// Waits until every host `is_host_ready`, and every client is known to be of `new_authority`.
     /// `is_host_ready` gets the CA of a host's certificate, and the CAs that its process trusts.
     fn wait_for_cluster(
         &self,
@@ -115,7 +116,8 @@ impl RotationArgs {
         wait_until_unblocked("--force locks them out instead", || {
             let reports = collect_reports(config)
                 .context("cannot list the connected clients; --force rotates without that")?;
-            let mut blockers = Vec::new();
+            let mut blockers = list_absent_clients(config, &reports)
+                .context("cannot list the volumes' clients; --force rotates without that")?;
             for (host, report) in reports {
                 let Some(report) = report else {
                     blockers.push(format!("host {host} does not answer: start it"));
@@ -152,6 +154,41 @@ impl RotationArgs {
             Ok(blockers)
         })
     }
+}
+
+/// Describes the TCP clients that a volume records, and whose certificate no host has reported. After a
+/// restart of its node, a guest stays disconnected until its next request.
+fn list_absent_clients(
+    config: &Config,
+    reports: &[(String, Option<CertificateReport>)],
+) -> anyhow::Result<Vec<String>> {
+    let clients = reports.iter().flat_map(|(_, report)| report).flat_map(|report| &report.clients);
+    let reported = BTreeSet::from_iter(clients.filter_map(|client| {
+        Some((client.volume.as_deref()?, client.address.parse::<IpAddr>().ok()?.to_canonical()))
+    }));
+    let mut blockers = Vec::new();
+    for volume in connect_client(config)?.list_volumes()? {
+        let name = &volume.name;
+        for client in volume.clients.iter().filter(|client| client.role != ClientRole::Fenced) {
+            let (Ok(ClientId { peer: Peer::Address(address), .. }), Some(host)) =
+                (client.id.parse(), &client.host)
+            else {
+                continue;
+            };
+            let address = address.to_canonical();
+            let networks = &config.get_node(host).nbd_allowed_networks;
+            let may_lack_certificate = networks.iter().any(|network| network.contains(&address));
+            let is_reported = reported.contains(&(name.as_str(), address));
+            if !(client.is_connected && (is_reported || may_lack_certificate)) {
+                blockers.push(format!(
+                    "{} uses {name}, and is not connected to {host}: restart it with a new \
+                     certificate or, if it has ended, run `qvol volume handover {name}`",
+                    client.id
+                ));
+            }
+        }
+    }
+    Ok(blockers)
 }
 
 /// A step's checks precede its wait, so no other step may run meanwhile.

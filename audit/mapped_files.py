@@ -104,7 +104,7 @@ def read_checkpoint(path: Path) -> tuple[int, bytes]:
 def list_layout_candidates(metadata: bytes) -> Iterator[bytes]:
     """The layout is a tag, its length, and bytes that end with the JSON of its extensions.
 
-    Random bytes, such as a replica's id, can look like that tag and length. The longest comes first.
+    Random bytes, such as a replica's id, can look like that tag and length.
     """
     if (json_start := metadata.rfind(b'{"features"')) < 0:
         return
@@ -133,11 +133,15 @@ def decode_root(stream: io.BytesIO) -> Pointer:
 def read_roots(data_directory: Path) -> list[Pointer]:
     """Returns one for each replica that was ever written."""
     paths = (data_directory / MAPPED_DIRECTORY / f"checkpoint-{it}" for it in range(2))
+    results = []
     for layout in list_layout_candidates(max(map(read_checkpoint, paths))[1]):
         stream = io.BytesIO(layout)
         with suppress(struct.error):
-            return [decode_root(stream) for _ in range(read_varint(stream))]
-    raise MapError("the checkpoint has no layout")
+            results.append([decode_root(stream) for _ in range(read_varint(stream))])
+    if not results:
+        raise MapError("the checkpoint has no layout")
+    # A false candidate decodes most easily as an empty list.
+    return max(results, key=len)
 
 
 def walk_tree(data_directory: Path, pointer: Pointer) -> Iterator[Pointer | Run]:

@@ -151,3 +151,15 @@ An independent model-run review listed the 121 case functions of 6a6d02b whose n
 | `ordinary_clients.delete_after_tcp_reader_*`, `next_guest_after_*`, `succession.tcp_writer_dies_*` | A dead client blocks nothing for good | `delete_after_node_restart_and_killed_reader`, `guest_restarts_after_node_restart_and_kill`, `dead_tcp_guest_keeps_role_until_handover` |
 | `*_successors`, `*_recoveries`, `*_rivals`, `intermediate_volumes`, `recovery_branches`, `kept_predecessors`, and those of `names`, `abandoned_names` and `recovered_names` | A name never opens a replaced volume | `recovered_names`, `abandoned_names`, and `reused_names` for the data of earlier releases. **Those missed the [wrong answers](name-owners.md#the-store-does-not-order-two-volumes) that `shared_names` now covers** |
 | `paused_punches`, `salvaged_zeroes`, `space.sparse_ballast`, `wal_pinned_by_failing_replica` | They need the sparse engine's files | `wal_outages` and `full_disks` for failing and full disks, `imports` for old files |
+
+## Tests that failed without a fault of the product
+
+An independent model-run review read each change.
+
+| Test | What was wrong | Replacement | Verdict |
+|---|---|---|---|
+| `fio_verifies_its_writes_across_restarts_…` | It looked for a line that fio prints only after a pass of 16 MiB. Its restarts follow each other without a pause, so fio writes only between them. In nine jobs on a busy machine, it wrote 82 to 134 MiB, and no write took over 0.55 s. The failed run kept no latencies, so a stall there is not excluded | It counts the verified reads against the writes, and allows no request 4 s | Stricter on verification and stalls. It needs 64 writes, not about 250. The bound on reads was added at the review's request |
+| `light_guests_are_isolated_while_a_host_fails_and_resyncs` | It required a resync of 4 MiB, and the large writers left 3.7 to 8.9 MB, depending on the schedule | 5 MiB more are written that nobody overwrites. The limits are the same | As strict |
+| The audit's `corrupt_replica` | [Its scan was too slow](bugs/audit-scan-outlasts-its-timeout.md) | Large reads, and a check that the scan finds every injected block | Stricter |
+| A case that misses its fault | It could be skipped for ever | It runs again, and fails after five misses | Stricter |
+| `audit/upgrade` | It started from a commit that was no release | It starts from 011c162 | Nothing tests the earlier commit any more |

@@ -72,10 +72,10 @@ fn fio_verifies_its_writes_across_restarts_of_nodes_and_frontends() {
         let get_value = |path: &str| report["jobs"][0].pointer(path).unwrap().as_u64().unwrap();
         let (read_count, write_count) =
             (get_value("/read/total_ios"), get_value("/write/total_ios"));
-        let longest_write = Duration::from_nanos(get_value("/write/lat_ns/max"));
+        let longest_nanos = get_value("/write/lat_ns/max").max(get_value("/read/lat_ns/max"));
         // At the end, fio leaves up to `verify_backlog` plus `iodepth` writes unverified.
         assert!(read_count >= 64 && read_count + 80 >= write_count, "{output}");
-        assert!(longest_write < Duration::from_secs(4), "{output}");
+        assert!(Duration::from_nanos(longest_nanos) < Duration::from_secs(4), "{output}");
     }
 }
 

@@ -10,11 +10,11 @@ use crate::{VolumeIndex, World, commands::CommandKind, from_millis};
 const RELEASE_TIMEOUT: Duration = from_millis(60_000);
 
 impl World {
-    /// Waits until each deletion and revert has had its last config.
+    /// Waits until each deletion and revert has had its last config. A retained replica postpones that of a revert.
     pub fn wait_until_purged(&mut self, volume: VolumeIndex) {
         let is_purged = self.try_run_until(RELEASE_TIMEOUT, |world| {
-            let state = &world.get_config(volume).snapshots;
-            state.dead_ranges.is_empty() && !state.needs_release()
+            let VolumeConfig { snapshots, retained, .. } = &**world.get_config(volume);
+            (snapshots.dead_ranges.is_empty() || !retained.is_empty()) && !snapshots.needs_release()
         });
         assert!(is_purged, "volume{volume} keeps {:?}", self.get_config(volume).snapshots);
     }

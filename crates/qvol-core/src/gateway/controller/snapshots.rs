@@ -69,7 +69,8 @@ pub(super) fn finish_commands(context: &mut Context, replication: &mut Replicati
     };
     if config.snapshots.needs_release() {
         replication.propose_config(context, None, |config| config.snapshots.release_marked());
-    } else if group.get_followers().iter().all(has_purged) {
+    } else if config.retained.is_empty() && group.get_followers().iter().all(has_purged) {
+        // A retained replica may yet adopt a config, and would take the versions of a forgotten range as live.
         replication.propose_config(context, None, |config| config.snapshots.forget_ranges());
     }
 }

@@ -231,7 +231,7 @@ fn forget_ignores_learners() {
     });
 }
 
-/// Leaves C retained, with a version of X that a revert has undone and the config has forgotten.
+/// Leaves C retained, with a version of X that a revert has undone and the members have purged.
 fn retain_replica_with_forgotten_version(cluster: &mut Cluster) -> (Snapshot, Value) {
     let writer = cluster.attach_remote_writer();
     cluster.write(writer, Y);
@@ -252,7 +252,39 @@ fn retain_replica_with_forgotten_version(cluster: &mut Cluster) -> (Snapshot, Va
     cluster.run_for(from_millis(2000));
     revert_volume(cluster, &snapshot);
     cluster.wait_until_purged(VOLUME);
+    cluster.run_for(TIMEOUT);
     (snapshot, value)
+}
+
+/// The config forgets a range before a retained replica has learned of its retention.
+#[test]
+fn forget_range_of_absent_retained() {
+    run_scenario(|cluster| {
+        let (writer, snapshot, [value, _]) = write_around_snapshot(cluster);
+        for _ in 0..qvol_storage::MIN_WAL_BYTES / qvol_core::BLOCK_BYTES {
+            cluster.write(writer, Z);
+        }
+        detach_client(cluster, writer);
+        cluster.run_for(from_millis(500));
+        cluster.crash(C);
+        for node in [A, B] {
+            let member = cluster.get_member(node);
+            cluster.corrupt_block_at(member, X, snapshot.cut);
+        }
+        cluster.start_move(C, D);
+        cluster.run_until(TIMEOUT * 9, |world| !world.get_config(VOLUME).retained.is_empty());
+        revert_volume(cluster, &snapshot);
+        cluster.run_for(TIMEOUT);
+        delete_snapshot(cluster, &snapshot);
+        cluster.run_for(TIMEOUT);
+
+        cluster.start_node(C);
+        cluster.run_for(TIMEOUT);
+        assert_eq!(cluster.read_via(A, X), value);
+        cluster.run_until(TIMEOUT * 9, |world| {
+            world.get_config(VOLUME).snapshots.dead_ranges.is_empty()
+        });
+    });
 }
 
 fn overwrite_lost_blocks(cluster: &mut Cluster) {

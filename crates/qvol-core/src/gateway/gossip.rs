@@ -10,6 +10,7 @@ use super::Gateway;
 use crate::{
     CatalogPage, Endpoint, Heartbeat, Message, NodeId, Stamp, WitnessReport,
     discovery::catalog_pages::CatalogDownload,
+    flow::Backoff,
     timing::{IDLE_LEASE_INTERVAL, IDLE_LEASE_ROUNDS, LEASE_INTERVAL},
 };
 
@@ -28,14 +29,20 @@ const MAX_CONTACTED_HOST_COUNT: usize = 30;
 /// of them, so this holds a frontend to 1,000 volumes a second.
 const COMPARISON_DELAY_PER_VOLUME: Duration = Duration::from_millis(1);
 
+/// The bounds of the delay before a host table that still differs is pulled again.
+const MIN_PULL_DELAY: Duration = Duration::from_secs(1);
+const MAX_PULL_DELAY: Duration = Duration::from_secs(8);
+
 /// In a restart storm, a heartbeat and its witness report take up to this long.
 const STORM_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Gossip {
     pulled_at: Option<Duration>,
-    /// The last host table pulled. Its owner may simply be behind, so it is not pulled again.
+    /// The last host table pulled. Its owner may simply be behind, or the reply may be lost, so it is
+    /// pulled again with a backoff.
     pulled_digest: u64,
+    pull_backoff: Backoff,
     download: CatalogDownload,
     volumes_compared_at: Duration,
     random_host_asked_at: Duration,
@@ -75,7 +82,10 @@ impl Gateway {
             .map(|member| member.node)
             .chain(self.shards.get_configs().flat_map(|config| config.list_nodes()))
             .collect();
-        peers.remove(&context.id);
+        // A removed host is not down, and so no part of a mass outage.
+        peers.retain(|node| {
+            *node != context.id && !context.directory.get_catalog().is_removed(*node)
+        });
         // A standalone frontend gets heartbeats, and sends none.
         let hosts = peers.iter().copied().filter(|node| !node.is_frontend()).collect();
         context.peers.set_nodes(&hosts, context.now);
@@ -246,12 +256,15 @@ impl Gateway {
         if heartbeat.is_to_peer && !context.peers.contains(from) {
             self.send_extra_heartbeat(from);
         }
-        if ![self.context.directory.get_host_digest(), self.gossip.pulled_digest]
-            .contains(&heartbeat.host_digest)
+        let (now, digest) = (self.context.now, heartbeat.host_digest);
+        let is_new = digest != self.gossip.pulled_digest;
+        if digest != self.context.directory.get_host_digest()
+            && (is_new || self.gossip.pull_backoff.try_attempt(now, MAX_PULL_DELAY))
         {
             self.pull_catalog(from);
-            if self.gossip.pulled_at == Some(self.context.now) {
-                self.gossip.pulled_digest = heartbeat.host_digest;
+            if is_new && self.gossip.pulled_at == Some(now) {
+                self.gossip.pulled_digest = digest;
+                self.gossip.pull_backoff = Backoff::after(now, MIN_PULL_DELAY);
             }
         }
     }

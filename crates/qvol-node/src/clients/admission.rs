@@ -22,7 +22,7 @@ pub struct Admission {
 
 struct RemoteClient {
     address: IpAddr,
-    /// `None` without TLS, and until the client asks for a volume.
+    /// `None` without TLS, and until the first check after the TLS handshake.
     certificate: Option<Result<PeerCertificate, rustls::Error>>,
     is_expiry_logged: bool,
 }
@@ -74,8 +74,16 @@ impl Admission {
 
     /// Returns the connections whose certificate was withdrawn. One that has only expired stays:
     /// QEMU cannot load another, so its guest would hang on a date that nobody chose.
-    pub fn list_untrusted(&mut self) -> Vec<(usize, io::Error)> {
+    /// `get_chain` returns the certificates of a connection, which may not have opened a volume yet.
+    pub fn list_untrusted<'a>(
+        &mut self,
+        get_chain: impl Fn(usize) -> Option<&'a [CertificateDer<'static>]>,
+    ) -> Vec<(usize, io::Error)> {
         let untrusted = self.remote.iter_mut().filter_map(|(index, client)| {
+            if client.certificate.is_none() {
+                let track_peer = |chain| self.credentials.track_peer(chain, client.address, None);
+                client.certificate = get_chain(*index).map(track_peer);
+            }
             let reason = client.check_certificate().err()?;
             Some((*index, io::Error::other(format!("its certificate is not trusted: {reason}"))))
         });

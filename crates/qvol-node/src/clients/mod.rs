@@ -376,7 +376,8 @@ impl Clients {
     /// Called once a second: applies timeouts, and retries failed accepts.
     pub fn run_housekeeping(&mut self, node: &mut Gateway) {
         self.listeners.iter_mut().for_each(|listener| listener.is_readable = true);
-        for (index, error) in self.admission.list_untrusted() {
+        let get_chain = |index| self.connections.get(index)?.stream.get_peer_chain();
+        for (index, error) in self.admission.list_untrusted(get_chain) {
             self.close_connection(index, &error.into(), node);
         }
         for index in self.select_evictions() {

@@ -63,6 +63,18 @@ fn a_drain_without_a_target_waits_for_an_added_disk() {
 }
 
 #[test]
+fn a_drain_starts_beside_a_dead_voter_that_no_host_can_replace() {
+    let settings = Settings { replace_delay: from_millis(3000), ..Settings::default() };
+    run_scenario_with(WorldOptions { host_count: 3, settings, ..build_options() }, |cluster| {
+        let slot = cluster.add_disk(B);
+        cluster.cut_power(C);
+        cluster.run_for(TIMEOUT);
+        cluster.set_disk_mode(B, Slot(0), DiskMode::Draining);
+        wait_for_slot(cluster, B, slot);
+    });
+}
+
+#[test]
 fn a_move_to_the_same_host_changes_the_disk() {
     run_on_three_hosts(|cluster| {
         cluster.start_move(B, B);

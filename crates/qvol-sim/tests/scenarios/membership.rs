@@ -421,3 +421,39 @@ fn a_restarted_frontend_finds_a_volume_that_has_left_every_host_in_its_catalog()
         assert!(stall < TIMEOUT, "{stall:?}");
     });
 }
+
+fn remove_host(cluster: &mut Cluster, via: NodeIndex, host: NodeIndex) {
+    let mut policy = qvol_core::ClusterPolicy::default();
+    policy.ban_host(cluster.get_node_id(host), 0);
+    cluster.call_host(via, HostCall::MergePolicy(policy.into())).unwrap();
+}
+
+#[test]
+fn the_replica_of_a_removed_host_is_replaced_at_once() {
+    run_scenario_with(WorldOptions { host_count: 4, ..build_options() }, |cluster| {
+        let client = cluster.attach_writer(A);
+        let value = cluster.write(client, X);
+        cluster.cut_power(C);
+        remove_host(cluster, B, C);
+        cluster.wait_for_voters(&[A, B, D]);
+        cluster.cut_power(A);
+        assert_eq!(cluster.read_via(D, X), value);
+    });
+}
+
+#[test]
+fn a_policy_reaches_a_host_whose_first_pulls_are_lost() {
+    let mut cluster = Cluster::new(WorldOptions { host_count: 4, ..build_options() }, 16 * 4096);
+    // C then has no other host to ask at random.
+    cluster.cut_power(D);
+    cluster.run_for(TIMEOUT);
+    let is_reply = |message: &Message| matches!(message, Message::Catalog(_));
+    let replies = cluster.intercept(Action::Drop, ANY, &[C], is_reply);
+    remove_host(&mut cluster, A, D);
+    cluster.run_for(TIMEOUT);
+    cluster.remove_rules(&[replies]);
+    cluster.run_for(2 * TIMEOUT);
+    let token = cluster.start_call(C, qvol_core::Call::GetCatalog);
+    let Ok(Reply::Catalog(catalog)) = cluster.wait_for_call(token) else { panic!("no catalog") };
+    assert!(catalog.is_removed(cluster.get_node_id(D)));
+}

@@ -81,6 +81,29 @@ fn a_dead_member_is_replaced_early_if_the_quorum_needs_a_very_slow_one() {
 }
 
 #[test]
+fn a_pause_beside_a_member_that_answers_within_200_ms_replaces_nothing() {
+    let (mut cluster, _) = start_cluster(Settings::default().replace_delay);
+    let latency = from_millis(40);
+    cluster.set_disk_conditions(B, DiskConditions { latency, ..Default::default() });
+    cluster.set_paused(C, true);
+    cluster.run_for(from_millis(20_000));
+    assert_eq!(cluster.get_counters(A).replacements_started, 0);
+}
+
+#[test]
+fn a_learner_is_dropped_once_the_voter_that_it_replaces_has_recovered() {
+    let (mut cluster, _) = start_cluster(from_millis(4000));
+    cluster.block_resync(&[D, E]);
+    cluster.cut_power(C);
+    cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).learners.is_empty());
+    cluster.restore_node(C);
+    cluster.run_until(TIMEOUT, |world| world.get_config(VOLUME).learners.is_empty());
+    cluster.remove_all_rules();
+    cluster.run_for(TIMEOUT);
+    assert_eq!(cluster.list_voters(), [A, B, C]);
+}
+
+#[test]
 fn a_dead_member_is_not_replaced_early_for_a_short_or_a_general_slowdown() {
     for (slow_nodes, millis) in [(&[B][..], 4000), (&[A, B], 30_000)] {
         let (mut cluster, _) = start_cluster(Settings::default().replace_delay);

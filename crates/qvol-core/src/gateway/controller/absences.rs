@@ -70,19 +70,21 @@ fn get_recovery_time(context: &Context) -> Duration {
     MAX_RECOVERY_TIME.min(context.settings.replace_delay / 2)
 }
 
+fn find_write_latency(context: &Context, follower: &Follower) -> Option<Duration> {
+    let mean = match follower.get_report().is_some_and(|report| report.is_stalled) {
+        true => Some(context.settings.failure_timeout),
+        false => context
+            .latencies
+            .get(follower.get_member(), Exchange::Write)
+            .find_recent_mean(context.now),
+    };
+    mean.filter(|_| follower.is_reachable(context))
+}
+
 /// Whether the member's writes are slow for a guest, and those of another member are not. If all
 /// are slow, a new replica would only add to their load.
 fn has_slow_writes(context: &Context, group: &Group, follower: &Follower) -> bool {
-    let find_mean = |follower: &Follower| {
-        let latency = context.latencies.get(follower.get_member(), Exchange::Write);
-        let is_stalled = follower.get_report().is_some_and(|report| report.is_stalled);
-        let mean = if is_stalled {
-            Some(context.settings.failure_timeout)
-        } else {
-            latency.find_recent_mean(context.now)
-        };
-        mean.filter(|_| follower.is_reachable(context))
-    };
+    let find_mean = |follower: &Follower| find_write_latency(context, follower);
     let fastest = group.get_followers().iter().filter_map(find_mean).min().unwrap_or_default();
     find_mean(follower) > Some((fastest * 4).max(context.settings.failure_timeout / 20))
 }
@@ -188,6 +190,11 @@ impl Absences {
             && !follower.is_complete(context)
     }
 
+    /// Whether the member is complete, and has been for the recovery time if it was absent.
+    pub fn has_recovered(&self, context: &Context, follower: &Follower) -> bool {
+        follower.is_complete(context) && self.get_absence(follower).period.is_none()
+    }
+
     /// Returns a member to replace, and why. One that seldom answers is replaced as a dead one is:
     /// most of the time, the volume has only two copies.
     pub fn find_replaceable(
@@ -203,6 +210,7 @@ impl Absences {
         let is_urgent = group.get_followers().iter().any(|it| {
             !is_unhealthy(context, it)
                 && Period::lasts(self.get_absence(it).slow_period, MAX_RECOVERY_TIME)
+                && find_write_latency(context, it) >= Some(context.settings.failure_timeout / 5)
         });
         group.get_followers().iter().find_map(|follower| {
             let reason = if self.is_absent(context, follower, context.settings.replace_delay) {
@@ -211,7 +219,7 @@ impl Absences {
                     false => "has been unreachable, full or skipped for replace_delay",
                 }
             } else if is_urgent
-                && is_unhealthy(context, follower)
+                && !follower.is_reachable(context)
                 && self.is_absent(context, follower, MAX_RECOVERY_TIME)
             {
                 "is missing while another member is very slow"

@@ -83,6 +83,11 @@ fn must_await_image(group: &Group, incoming: &Follower) -> bool {
             || !group.get_followers().iter().all(Follower::lacks_image))
 }
 
+/// Whether `qvol host remove` has banned the replica of `member`.
+pub(super) fn is_removed(context: &Context, member: Member) -> bool {
+    context.directory.get_catalog().policy.is_banned(member.node, member.host_generation)
+}
+
 fn get_disk_mode(context: &Context, member: Member) -> DiskMode {
     let host = context.directory.get_catalog().hosts.get(&member.node);
     host.map(|host| host.get_disk_mode(member.slot)).unwrap_or_default()
@@ -94,9 +99,12 @@ fn has_other_disk(context: &Context, member: Member) -> bool {
     host.is_some_and(|host| host.has_other_disk(member.slot))
 }
 
-/// Returns a voter whose disk is draining or removed, and why it is to be replaced.
-fn find_leaving_voter(context: &Context, config: &VolumeConfig) -> Option<(Member, &'static str)> {
-    config.voters.iter().find_map(|voter| match get_disk_mode(context, *voter) {
+/// Returns the voters whose disks are draining or removed, and why each is to be replaced.
+fn list_leaving_voters(
+    context: &Context,
+    config: &VolumeConfig,
+) -> impl Iterator<Item = (Member, &'static str)> {
+    config.voters.iter().filter_map(|voter| match get_disk_mode(context, *voter) {
         DiskMode::Active => None,
         DiskMode::Draining => Some((*voter, "drains its disk")),
         DiskMode::Removed => Some((*voter, "has removed its disk")),
@@ -157,6 +165,7 @@ impl Membership {
         replication: &mut Replication,
         has_calls: bool,
     ) {
+        replication.record_removals(context);
         let group = replication.get_group();
         if !group.is_settled()
             || group.get_config().is_deleted
@@ -181,7 +190,7 @@ impl Membership {
             self.advance_learner(context, replication, learner);
         } else if self.allocation.is_some() {
             self.advance_allocation(context, replication);
-        } else if let Some(retained) = self.find_obsolete_retained(group) {
+        } else if let Some(retained) = self.find_obsolete_retained(context, group) {
             let host = context.directory.get_host_name(retained.member.node);
             let description = format!("released the retained replica on {host}");
             replication.propose_config(context, Some(description), |config| {
@@ -211,7 +220,7 @@ impl Membership {
     }
 
     /// Returns a retained replica that is gone, or has no intact block that a voter lacks.
-    fn find_obsolete_retained(&self, group: &Group) -> Option<RetainedReplica> {
+    fn find_obsolete_retained(&self, context: &Context, group: &Group) -> Option<RetainedReplica> {
         let is_obsolete = |retained: &RetainedReplica| {
             let is_repaired = |follower: &Follower| {
                 !follower.is_lost()
@@ -220,6 +229,7 @@ impl Membership {
                     })
             };
             self.lost_retained == Some(retained.member.replica)
+                || is_removed(context, retained.member)
                 || group.get_followers().iter().all(is_repaired)
         };
         group.get_config().retained.iter().copied().find(is_obsolete)
@@ -277,8 +287,8 @@ impl Membership {
             );
         } else if is_past_barrier(*incoming) && has_majority(&config.next_voters, is_past_barrier) {
             let outgoing = config.voters.iter().find(|member| !config.next_voters.contains(member));
-            let retained =
-                outgoing.and_then(|outgoing| self.plan_retention(group, *outgoing, *incoming));
+            let retained = (outgoing.filter(|it| !is_removed(context, **it)))
+                .and_then(|outgoing| self.plan_retention(group, *outgoing, *incoming));
             let description = match outgoing {
                 Some(outgoing) if retained.is_some() => format!(
                     "{host} replaced {} as a voter, whose replica is retained to repair corrupt blocks",
@@ -326,6 +336,7 @@ impl Membership {
             || follower.is_lost()
             || get_disk_mode(context, learner) != DiskMode::Active
             || self.absences.is_absent(context, follower, max_absence)
+            || self.is_replacement_obsolete(context, group)
         {
             let host = context.directory.get_host_name(learner.node);
             self.refusals.push((learner.node, format!("the learner on {host} was removed")));
@@ -431,17 +442,8 @@ impl Membership {
         if context.now < self.retry_at {
             return;
         }
-        let lost = group.get_followers().iter().find(|follower| follower.is_lost());
-        let absent = self
-            .absences
-            .find_replaceable(context, group)
-            .filter(|_| lost.is_none() && !context.is_replacement_suspended());
-        // A volume that lacks a voter gets that first.
-        let is_whole = lost.is_none() && group.get_config().voters.len() >= REPLICA_COUNT;
-        let absent =
-            absent.or_else(|| find_leaving_voter(context, group.get_config()).filter(|_| is_whole));
-        let outgoing = lost.map(Follower::get_member).or(absent.map(|(member, _)| member));
-        if outgoing.is_none() && group.get_config().voters.len() >= REPLICA_COUNT {
+        let replacements = self.list_replacements(context, group);
+        if replacements.is_empty() {
             // A pending move needs them, or it would ask the same host for ever.
             if !has_calls {
                 self.refusals.clear();
@@ -449,33 +451,55 @@ impl Membership {
             }
             return;
         }
-        match self.choose_new_host(context, group, outgoing, true) {
-            Some(node) => {
-                let cause = absent.map(|(member, reason)| {
+        for (outgoing, reason) in replacements {
+            let group = replication.get_group();
+            if let Some(node) = self.choose_new_host(context, group, outgoing, true) {
+                let cause = outgoing.zip(reason).map(|(member, reason)| {
                     format!(", because {} {reason}", context.directory.get_host_name(member.node))
                 });
-                self.start_allocation(
-                    context,
-                    replication,
-                    node,
-                    outgoing,
-                    Some(cause.unwrap_or_default()),
-                    None,
-                )
+                let cause = Some(cause.unwrap_or_default());
+                return self.start_allocation(context, replication, node, outgoing, cause, None);
             }
-            None => {
-                // The lost replica itself may hold the space.
-                if self
-                    .refusals
-                    .iter()
-                    .any(|(node, _)| lost.is_some_and(|it| it.get_member().node == *node))
-                {
-                    release_lost_voters(context, group, None);
-                }
-                self.refusals.clear();
-                self.retry_at = context.now + ALLOCATION_RETRY_DELAY;
+            // The lost replica itself may hold the space.
+            let lost = outgoing.and_then(|it| group.find_follower(it)).filter(|it| it.is_lost());
+            if lost
+                .is_some_and(|lost| self.refusals.iter().any(|it| it.0 == lost.get_member().node))
+            {
+                release_lost_voters(context, group, None);
             }
         }
+        self.refusals.clear();
+        self.retry_at = context.now + ALLOCATION_RETRY_DELAY;
+    }
+
+    /// Returns the voters to replace and why, the most urgent first. `None` is a voter that the volume lacks.
+    fn list_replacements(
+        &self,
+        context: &Context,
+        group: &Group,
+    ) -> Vec<(Option<Member>, Option<&'static str>)> {
+        let config = group.get_config();
+        let lost = group.get_followers().iter().filter(|follower| follower.is_lost());
+        let absent = self.absences.find_replaceable(context, group);
+        let absent = absent.filter(|_| !context.is_replacement_suspended());
+        let to_entry = |(member, reason)| (Some(member), Some(reason));
+        (lost.map(|follower| (Some(follower.get_member()), None)))
+            .chain(absent.map(to_entry))
+            .chain((config.voters.len() < REPLICA_COUNT).then_some((None, None)))
+            .chain(list_leaving_voters(context, config).map(to_entry))
+            .collect()
+    }
+
+    /// Whether the cause of an automatic replacement has ended. A new controller knows of no loss or
+    /// absence yet, so each voter must have proven to be complete.
+    fn is_replacement_obsolete(&self, context: &Context, group: &Group) -> bool {
+        let config = group.get_config();
+        let has_recovered = |voter: &Member| {
+            group.find_follower(*voter).is_some_and(|it| self.absences.has_recovered(context, it))
+        };
+        config.is_automatic_replacement
+            && config.voters.iter().all(has_recovered)
+            && self.list_replacements(context, group).is_empty()
     }
 
     fn choose_new_host(

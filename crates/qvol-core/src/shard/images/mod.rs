@@ -23,8 +23,7 @@ pub(super) use self::worker::ImageWorker;
 use super::{context::Context, records::save_record};
 use crate::{
     BLOCK_BYTES, CallError, IMAGE_VERSION, Image, ImageContent, ImageId, ImageOrigin, ImageStatus,
-    ImageStatuses, MAX_IMAGE_COUNT, NodeId, RecordKey, ReplicaId, Storage, WalPosition,
-    block::limit_range_count,
+    ImageStatuses, NodeId, RecordKey, ReplicaId, Storage, WalPosition, block::limit_range_count,
 };
 
 const MAX_CORRUPT_RANGE_COUNT: usize = 256;
@@ -270,11 +269,6 @@ impl Images {
         content: Option<ImageContent>,
     ) -> Result<(), CallError> {
         let host = context.get_host_name(context.id);
-        if self.by_id.len() >= MAX_IMAGE_COUNT {
-            return Err(CallError::Refused(format!(
-                "a disk of host {host} has {MAX_IMAGE_COUNT} images, which is the limit; see `qvol image list`"
-            )));
-        }
         let tree = ReplicaId(context.rng.u64(..));
         (storage.create_replica(tree))
             .map_err(|error| CallError::Refused(format!("host {host}: {error}")))?;

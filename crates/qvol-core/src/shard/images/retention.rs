@@ -201,6 +201,19 @@ mod tests {
     }
 
     #[test]
+    fn the_limit_on_publications_does_not_keep_out_the_image_of_a_learner() {
+        let mut context = Context::new(<_>::default(), <_>::default(), Settings::default(), 0, 0);
+        let (mut storage, mut images) = (MemoryStorage::default(), Images::default());
+        for index in 0..=crate::MAX_IMAGE_COUNT as u64 {
+            let (snapshot, volume_name, snapshot_name) = Default::default();
+            let (volume, size_bytes, tenant) = (crate::VolumeId(index), 512, None);
+            let origin =
+                ImageOrigin { volume, snapshot, volume_name, snapshot_name, size_bytes, tenant };
+            images.create_image(&mut context, &mut storage, origin, None).unwrap();
+        }
+    }
+
+    #[test]
     fn an_unused_image_is_kept_for_a_day_and_a_partial_one_for_an_hour() {
         assert_eq!([true, false].map(count_kept_hours), [24, 1]);
     }

@@ -12,8 +12,8 @@ use crate::shard::{context::Context, disk::Disk, repair::throttle::Throttle, rep
 use crate::timing::HOUSEKEEPING_INTERVAL;
 use crate::{
     CallError, CallResult, Endpoint, FetchOrder, ImageCall, ImageChunk, ImageId, ImageMessage,
-    ImageReport, ImageSource, MAX_IMAGE_SOURCE_COUNT, NodeId, QueryResult, ReplicaId, Reply,
-    Storage, StorageError,
+    ImageReport, ImageSource, MAX_IMAGE_COUNT, MAX_IMAGE_SOURCE_COUNT, NodeId, QueryResult,
+    ReplicaId, Reply, Storage, StorageError,
 };
 
 /// Of one fetch. The fetches share twice the resyncs' concurrency, since their chunks are smaller.
@@ -286,6 +286,12 @@ impl ImageWorker {
             if available_bytes < required_bytes {
                 return Err(CallError::Refused(format!(
                     "host {host} has too little disk space for the image: {available_bytes} bytes are available"
+                )));
+            }
+            // An image that a replica names is exempt, or that learner would wait for ever.
+            if images.by_id.len() >= MAX_IMAGE_COUNT {
+                return Err(CallError::Refused(format!(
+                    "a disk of host {host} has {MAX_IMAGE_COUNT} images, which is the limit; see `qvol image list`"
                 )));
             }
             images.create_image(context, storage, origin, content)?;

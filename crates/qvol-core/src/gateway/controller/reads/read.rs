@@ -12,6 +12,7 @@ use super::{
 use crate::{
     BlockRun, ChangeExtent, LogIndex, Member, Query, ReplicaRequest, VolumeConfig,
     context::Context,
+    gateway::controller::membership::is_removed,
     gateway::controller::replication::{Follower, Group},
 };
 
@@ -227,7 +228,11 @@ impl Read {
             return None;
         }
         if merged.iter().any(BlockRun::is_unconfirmed) {
-            let is_heard = |member| self.has_reply(member) || empty_sources.contains(&member);
+            let is_heard = |member| {
+                self.has_reply(member)
+                    || empty_sources.contains(&member)
+                    || is_removed(context, member)
+            };
             let config = group.get_config();
             let is_settled = !has_read_error
                 && config.get_members().filter(|it| config.has_voter(it.replica)).all(is_heard)

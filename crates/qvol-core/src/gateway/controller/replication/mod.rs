@@ -20,6 +20,7 @@ use self::{
     send_window::get_buffer_limit,
 };
 pub(super) use self::{follower::Follower, group::Group};
+use super::membership::is_removed;
 use crate::{
     ConfigVersion, Credit, Entry, Lease, Location, LogIndex, Member, Message, Operation,
     ReplicaReply, ReplicaReport, ReplicaRequest, VolumeConfig,
@@ -251,6 +252,16 @@ impl Replication {
                 let member = follower.get_member();
                 let request = ReplicaRequest::Configure(self.get_config().clone());
                 self.group.send_request(context, member, request);
+            }
+        }
+    }
+
+    /// A member on a removed host never answers again, so it cannot report its own loss.
+    pub fn record_removals(&mut self, context: &Context) {
+        let commit_index = self.log.get_commit_index();
+        for follower in self.group.get_followers_mut() {
+            if !follower.is_lost() && is_removed(context, follower.get_member()) {
+                follower.record_loss(commit_index);
             }
         }
     }

@@ -1,0 +1,111 @@
+//! Fills each list of each golden frame with its smallest elements, and measures what decoding allocates.
+
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    collections::BTreeSet,
+    fs,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use qvol_testing::get_golden_path;
+use qvol_transport::wire::Frame;
+
+const CONTEXT_BYTES: usize = 24;
+const LIST_BYTES: usize = 32 << 10;
+/// `docs/wire.md` states this.
+const MAX_BYTES_PER_FRAME_BYTE: usize = 40;
+
+static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
+static PEAK_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+struct CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+// SAFETY: each call goes to `System` with its arguments unchanged.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        PEAK_BYTES.fetch_max(USED_BYTES.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
+        // SAFETY: the caller upholds the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        USED_BYTES.fetch_sub(layout.size(), Relaxed);
+        // SAFETY: `pointer` came from `System`, with this `layout`.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+/// Returns the most memory that decoding `payload` holds at once.
+fn measure_peak_bytes(payload: &[u8]) -> usize {
+    let initial_bytes = USED_BYTES.load(Relaxed);
+    PEAK_BYTES.store(initial_bytes, Relaxed);
+    drop(Frame::decode(payload));
+    PEAK_BYTES.load(Relaxed) - initial_bytes
+}
+
+/// Returns what may replace `suffix`, if that starts with a CBOR array or map.
+fn build_cbor_lists(suffix: &[u8]) -> Vec<Vec<u8>> {
+    let is_map = match suffix[0] {
+        0x80..0x98 => false,
+        0xa0..0xb8 => true,
+        _ => return Vec::new(),
+    };
+    let mut decoder = minicbor::Decoder::new(&suffix[1..]);
+    _ = decoder.skip();
+    let first = &suffix[1..=decoder.position()];
+    // Zero, null, and an empty string of bytes, text, array and map.
+    let elements = [&[0][..], &[0xf6], &[0x40], &[0x60], &[0x80], &[0xa0], first];
+    let build_list = |element: &[u8]| {
+        let count = LIST_BYTES / (element.len() + 3 * usize::from(is_map));
+        let mut encoder = minicbor::Encoder::new(Vec::new());
+        _ = if is_map { encoder.map(count as u64) } else { encoder.array(count as u64) };
+        for index in 0..count {
+            if is_map {
+                encoder.u64(index as u64).unwrap();
+            }
+            encoder.writer_mut().extend(element);
+        }
+        encoder.into_writer()
+    };
+    elements.into_iter().filter(|it| !it.is_empty()).map(build_list).collect()
+}
+
+/// Any byte of postcard may be a list's length.
+fn build_postcard_lists(_: &[u8]) -> Vec<Vec<u8>> {
+    let length = postcard::to_stdvec(&LIST_BYTES).unwrap();
+    (0..3).map(|byte| [&length[..], &[byte; LIST_BYTES]].concat()).collect()
+}
+
+/// The only test of this binary, because the counters cover all threads.
+#[test]
+fn decoding_allocates_a_bounded_multiple_of_the_frame() {
+    type BuildLists = fn(&[u8]) -> Vec<Vec<u8>>;
+    let (mut worst, mut contexts) = ((0, String::new()), BTreeSet::new());
+    for (path, build_lists) in [
+        (get_golden_path!("named-frames"), build_cbor_lists as BuildLists),
+        (get_golden_path!("compact-frames"), build_postcard_lists),
+    ] {
+        for line in fs::read_to_string(path).unwrap().lines() {
+            let payload = hex::decode(line.split('\t').nth(1).unwrap()).unwrap();
+            for offset in size_of::<u16>()..payload.len() {
+                // Most fields occur in many frames. The names before a field tell it from a namesake.
+                let mut context = payload[offset.saturating_sub(CONTEXT_BYTES)..offset].to_vec();
+                context.retain(u8::is_ascii_lowercase);
+                if payload.starts_with(&[0, 0]) && !contexts.insert((context, payload[offset])) {
+                    continue;
+                }
+                for list in build_lists(&payload[offset..]) {
+                    let peak_bytes = measure_peak_bytes(&[&payload[..offset], &list].concat());
+                    if peak_bytes > worst.0 {
+                        worst = (peak_bytes, format!("offset {offset} of {line:.200}"));
+                    }
+                }
+            }
+        }
+    }
+    let limit = MAX_BYTES_PER_FRAME_BYTE * LIST_BYTES;
+    assert!((8 * LIST_BYTES..=limit).contains(&worst.0), "{limit} bytes are allowed: {worst:?}");
+}

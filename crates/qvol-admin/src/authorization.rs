@@ -38,7 +38,8 @@ pub async fn authorize_request(
     let mut span = tracing::Span::none();
     if permission != Permission::ReadStatus {
         let (serial, tenant) = (&*serial.0, tenant.map(tracing::field::display));
-        span = tracing::info_span!("caller", %role, name, tenant, serial);
+        // In JSON, the key `name` is the span's own.
+        span = tracing::info_span!("caller", %role, certificate_name = name, tenant, serial);
         tracing::info!(target: AUDIT_LOG_TARGET, parent: &span, %method, uri = %request.uri(), "admin request");
     }
     request.extensions_mut().insert(identity);

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     pin::pin,
-    sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex, PoisonError, Weak},
     time::Duration,
 };
 
@@ -14,7 +14,7 @@ use qvol_core::{
     compute_name_hash,
 };
 use tokio::{
-    sync::Semaphore,
+    sync::{OnceCell, Semaphore},
     time::{Instant, sleep, timeout_at},
 };
 
@@ -46,6 +46,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_millis(900);
 pub const BROADCAST_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long [`Coverage::Majority`] waits for more answers, once the volume is known to serve.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(10);
+/// An irreversible command takes a host for down only after this silence, as its peers do.
+pub(crate) const DOWN_TIMEOUT: Duration = Duration::from_secs(4);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Which of a volume's hosts a survey waits for.
@@ -62,6 +64,10 @@ pub struct Cluster {
     pub catalog: Catalog,
     /// Bounds the surveys of many hosts that run at once.
     pub survey_permits: Semaphore,
+    /// Leaves some of `survey_permits` to the commands that ask only a few hosts.
+    pub full_survey_permits: Semaphore,
+    /// The survey of all hosts that has not started yet, if a request waits for one.
+    pub next_survey: Mutex<Weak<OnceCell<Survey>>>,
 }
 
 impl Cluster {
@@ -98,11 +104,33 @@ impl Cluster {
         to_host_status(self.call(Call::Host(node, HostCall::GetStatus), STATUS_TIMEOUT).await.ok()?)
     }
 
-    /// Asks every known host for its status.
+    /// Returns whether one of `nodes` answers within [`DOWN_TIMEOUT`].
+    pub async fn wait_for_any_host(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        let call = |node| Call::Host(node, HostCall::GetListing(String::new()));
+        FuturesUnordered::from_iter(nodes.into_iter().map(|it| self.call(call(it), DOWN_TIMEOUT)))
+            .any(|reply| std::future::ready(reply.is_ok()))
+            .await
+    }
+
+    /// Asks every known host for its status. Concurrent callers share a survey, but never one that
+    /// started before their call.
     pub async fn survey_all(&self) -> ApiResult<Survey> {
-        let catalog = self.get_catalog().await?;
-        let nodes: Vec<NodeId> = catalog.hosts.keys().copied().collect();
-        Ok(self.survey_hosts(catalog, &nodes).await)
+        let lock_next = || self.next_survey.lock().unwrap_or_else(PoisonError::into_inner);
+        let shared = {
+            let mut next = lock_next();
+            let shared = next.upgrade().unwrap_or_default();
+            *next = Arc::downgrade(&shared);
+            shared
+        };
+        let run_survey = async || {
+            let _permit = self.full_survey_permits.acquire().await;
+            *lock_next() = Weak::new();
+            let catalog = self.get_catalog().await?;
+            let nodes: Vec<NodeId> = catalog.hosts.keys().copied().collect();
+            ApiResult::Ok(self.survey_hosts(catalog, &nodes).await)
+        };
+        shared.get_or_try_init(run_survey).await?;
+        Ok(Arc::unwrap_or_clone(shared).into_inner().expect("the survey has ended"))
     }
 
     /// The configs in the answers have no events.

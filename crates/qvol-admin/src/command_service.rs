@@ -78,7 +78,8 @@ impl CommandTarget for Service {
 
     async fn plan_migration(&self, source: &GuestExport) -> ApiResult<MigrationPlan> {
         let name = &source.volume_name;
-        let (survey, volume) = self.cluster.select_volume(&source.to_selector()).await?;
+        let (survey, volume) =
+            self.cluster.select_volume_with(&source.to_selector(), Coverage::Majority).await?;
         let (expected, writer) = self.confirm_version(&survey, volume).await?;
         let writer = writer.ok_or_else(|| ApiError::lacks_majority(name))?;
         let guest = writer.plan_migration(&source.guest).map_err(|refusal| {

@@ -58,6 +58,7 @@ pub fn build_status(
             })
         }));
         let mut volume_problems = diagnose_volume_in_racks(volume, &failed_racks);
+        advise_other_hosts(survey, surveyed, &mut volume_problems);
         names::add_deletion_advice(&mut volume_problems, surveyed, &recovered_names);
         mixed_versions::advise_upgrade(survey, surveyed, &mut volume_problems);
         problems.extend(volume_problems);
@@ -86,6 +87,21 @@ pub fn build_status(
     resyncs.sort_by_key(|resync| !resync.progress.is_running);
     let problem_groups = group_problems(&problems);
     StatusReport { node, store, hosts, volumes: counts, resyncs, imports, problems, problem_groups }
+}
+
+fn advise_other_hosts(
+    survey: &Survey,
+    volume: &surveyed_volume::SurveyedVolume,
+    problems: &mut [Problem],
+) {
+    let names = Vec::from_iter(volume.other_nodes.iter().map(|node| survey.get_name(*node)));
+    let outage = problems.iter_mut().find(|it| it.kind == ProblemKind::VolumeUnavailable);
+    if let Some(Problem { action, .. }) = outage.filter(|_| !names.is_empty()) {
+        *action = format!(
+            "start {} with all disks, which may hold a newer replica; otherwise: {action}",
+            names.join(" and ")
+        );
+    }
 }
 
 /// Marks the advice that another of `problems` keeps from working.

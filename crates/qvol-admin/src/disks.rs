@@ -265,7 +265,7 @@ async fn start_disk_drain(State(service): State<Arc<Service>>, path: DiskPath) -
     set_draining(&service.cluster, &path, true).await
 }
 
-/// Ends a drain, so that the disk admits replicas again. The moves in progress finish.
+/// Ends a drain, so that the disk admits replicas again. The moves in progress are abandoned.
 #[utoipa::path(delete, path = "/v1/hosts/{name}/disks/{slot}/drain", params(DiskPath), responses((status = OK, description = "Success")))]
 async fn cancel_disk_drain(State(service): State<Arc<Service>>, path: DiskPath) -> ApiResult<()> {
     set_draining(&service.cluster, &path, false).await
@@ -275,12 +275,12 @@ async fn cancel_disk_drain(State(service): State<Arc<Service>>, path: DiskPath) 
 #[utoipa::path(delete, path = "/v1/hosts/{name}/disks/{slot}", params(DiskPath), responses((status = OK, description = "Success")))]
 async fn remove_disk(State(service): State<Arc<Service>>, path: DiskPath) -> ApiResult<()> {
     let cluster = &service.cluster;
-    if let Some(disk) = find_empty_disk(cluster, &path).await?
+    if let Some(disk) = find_empty_disk(&service, &path).await?
         && !disk.is_draining
     {
         // A replica may arrive until the drain starts.
         set_draining(cluster, &path, true).await?;
-        if let Err(error) = find_empty_disk(cluster, &path).await {
+        if let Err(error) = find_empty_disk(&service, &path).await {
             _ = set_draining(cluster, &path, false).await;
             return Err(error);
         }
@@ -289,9 +289,9 @@ async fn remove_disk(State(service): State<Arc<Service>>, path: DiskPath) -> Api
 }
 
 /// Returns `None` if the disk is removed already, and an error unless it is known to be unused.
-async fn find_empty_disk(cluster: &Cluster, path: &DiskPath) -> ApiResult<Option<HostDiskReport>> {
+async fn find_empty_disk(service: &Service, path: &DiskPath) -> ApiResult<Option<HostDiskReport>> {
     let DiskPath { name, slot } = path;
-    let survey = cluster.survey_all().await?;
+    let survey = service.cluster.survey_all().await?;
     let (node, volumes) = (find_host(&survey.catalog, name)?, survey.list_volumes());
     let status = survey.answers.get(&node);
     let status = status
@@ -305,15 +305,15 @@ async fn find_empty_disk(cluster: &Cluster, path: &DiskPath) -> ApiResult<Option
     let disk = (disks.into_iter().find(|disk| disk.slot == *slot)).ok_or_else(|| {
         ApiError::not_found(format!("{name} has no disk {slot}; see `qvol disk list`"))
     })?;
-    // Without a controller, the known config may predate a move to the disk.
-    let unknown = volumes.iter().find(|it| !it.is_serving() && it.location.nodes.contains(&node));
-    let is_silent = matches!(disk.state, DiskState::Opening | DiskState::Failed);
-    let reason = match (disk.replica_count, unknown) {
+    let unlocated = match disk.state {
+        DiskState::Opening | DiskState::Failed => {
+            service.find_unlocated_volume(&survey, &volumes, node).await
+        }
+        _ => None,
+    };
+    let reason = match (disk.replica_count, unlocated) {
         _ if is_last => "is its last one; add another first, or remove the host".to_owned(),
-        (0, Some(volume)) if is_silent => format!(
-            "may hold a replica of {}, which has no controller; see `qvol status`",
-            volume.report.name
-        ),
+        (0, Some(volume)) => format!("may hold a replica of {volume}"),
         (0, _) => return Ok(Some(disk)),
         (count, _) => format!("holds {count} replicas; run `qvol disk drain {name} {slot}` first"),
     };

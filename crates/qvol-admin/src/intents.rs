@@ -64,6 +64,7 @@ impl Service {
                 .fold(0, u64::saturating_add)
         };
         let permit = self.check_quota(tenant, measure_growth).await?;
+        quota::release_request_permit();
         let (catalog, specs) = (self.catalog.clone(), specs.collect());
         let create =
             async move { Ok(catalog.create_volumes(specs, generate_names, CREATE_TIMEOUT).await?) };
@@ -106,7 +107,9 @@ impl Service {
         let mut location = None;
         // The store may not list a generated name yet.
         if selector.id.is_some() || NameKind::Generated.matches_name(name) {
-            location = Some(self.cluster.select_volume(&selector).await?.1.location);
+            location = Some(
+                self.cluster.select_volume_with(&selector, Coverage::Majority).await?.1.location,
+            );
         } else if !is_store_down
             && let Err(error) = self.cluster.select_volume_with(&selector, Coverage::Majority).await
             && error.kind == ErrorKind::Refused
@@ -131,7 +134,9 @@ impl Service {
         let resize = async {
             let location = match location {
                 Some(location) => location,
-                None => self.cluster.select_volume(&selector).await?.1.location,
+                None => {
+                    self.cluster.select_volume_with(&selector, Coverage::Majority).await?.1.location
+                }
             };
             tracing::info!(volume = name, size_bytes, "admin request: resize without the store");
             let call = Call::Volume(location, VolumeCall::Resize { size_bytes });
@@ -159,6 +164,7 @@ impl Service {
     }
 
     pub async fn execute_operation(&self, operation: Operation) -> OperationResult {
+        quota::release_request_permit();
         self.catalog.execute(operation, INTENT_TIMEOUT).await
     }
 

@@ -1,5 +1,7 @@
 //! Host maintenance without the store: whether hosts may stop, and live resync limits.
 
+pub mod removals;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use bytesize::ByteSize;
@@ -148,8 +150,10 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
     // A controller may still count on a host that has just been removed.
     let removed = survey.catalog.policy.hosts.keys().filter(|it| survey.catalog.is_removed(**it));
     let stopping = Vec::from_iter(nodes.iter().chain(removed).copied());
-    let find_blocker =
-        |volume: &SurveyedVolume| find_blocker(volume, &stopping, &paths, has_synced);
+    let find_blocker = |volume: &SurveyedVolume| {
+        find_blocker(volume, &stopping, &paths, has_synced)
+            .or_else(|| find_unconfirmed_blocker(&survey, volume, &nodes))
+    };
     let mut blocked =
         Vec::from_iter(affected.into_iter().filter_map(|it| Some((it, find_blocker(it)?))));
     // Under load, one of a host's many volumes is always briefly behind. So each may pass at its own time.
@@ -169,18 +173,7 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
         });
     }
     let blockers = Vec::from_iter(blocked.into_iter().map(|(_, blocker)| blocker));
-    let diverged_volumes: BTreeSet<String> = (nodes.iter())
-        .filter_map(|node| survey.answers.get(node))
-        .flat_map(|host| &host.replicas)
-        .filter(|replica| replica.condition == ReplicaCondition::Diverged)
-        .filter_map(|replica| Some(replica.config.as_ref()?.name.clone()))
-        .collect();
-    let attached_volumes: BTreeSet<String> = (nodes.iter())
-        .filter_map(|node| survey.answers.get(node))
-        .flat_map(|host| &host.attachments)
-        .filter(|attachment| attachment.connection_count > 0)
-        .map(|attachment| attachment.name.clone())
-        .collect();
+    let (attached_volumes, diverged_volumes) = list_attached_and_diverged_volumes(&survey, &nodes);
     let names: BTreeSet<String> = nodes.iter().map(|node| survey.get_name(*node)).collect();
     Ok(StopVerdict {
         is_ok: blockers.is_empty(),
@@ -191,12 +184,28 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
     })
 }
 
-/// Whether one of `nodes` has a member or a retained replica of `volume`, or relays its data.
+/// Returns the volumes of which those of `nodes` that answered have a client, and a diverged replica.
+fn list_attached_and_diverged_volumes(
+    survey: &Survey,
+    nodes: &[NodeId],
+) -> (BTreeSet<String>, BTreeSet<String>) {
+    let hosts = nodes.iter().filter_map(|node| survey.answers.get(node));
+    let attached = (hosts.clone().flat_map(|host| &host.attachments))
+        .filter(|attachment| attachment.connection_count > 0)
+        .map(|attachment| attachment.name.clone());
+    let diverged = (hosts.flat_map(|host| &host.replicas))
+        .filter(|replica| replica.condition == ReplicaCondition::Diverged)
+        .filter_map(|replica| Some(replica.config.as_ref()?.name.clone()));
+    (attached.collect(), diverged.collect())
+}
+
+/// Whether one of `nodes` may have a member or a retained replica of `volume`, or relays its data.
 fn depends_on(volume: &SurveyedVolume, nodes: &[NodeId], paths: &PathFaults) -> bool {
     let members = &volume.location.nodes;
     let retained = volume.config.iter().flat_map(|config| &config.retained);
     let mut senders = members.iter().chain(volume.config.iter().map(|it| &it.version.epoch.node));
-    members.iter().chain(retained.map(|it| &it.member.node)).any(|node| nodes.contains(node))
+    (volume.list_possible_hosts().chain(retained.map(|it| it.member.node)))
+        .any(|node| nodes.contains(&node))
         || senders.any(|from| {
             members
                 .iter()
@@ -267,6 +276,35 @@ fn find_blocker(
         }
     };
     Some(StopBlocker { volume: report.name.clone(), cause })
+}
+
+/// A read of an unconfirmed block compares first-hand copies, so it may need any voter that still runs.
+/// A complete voter without an import has only confirmed blocks.
+fn find_unconfirmed_blocker(
+    survey: &Survey,
+    volume: &SurveyedVolume,
+    stopping: &[NodeId],
+) -> Option<StopBlocker> {
+    let config = volume.config.as_ref()?;
+    let find_copy = |voter: &Member| {
+        let mut replicas = survey.answers.get(&voter.node)?.list_running_replicas();
+        Some((voter.node, replicas.find(|it| it.replica == voter.replica)?.import))
+    };
+    let (stopped, remaining): (Vec<_>, Vec<_>) =
+        config.voters.iter().filter_map(find_copy).partition(|(node, _)| stopping.contains(node));
+    let (node, _) = remaining
+        .iter()
+        .find(|(_, import)| import.is_some_and(|it| it.unconfirmed_offset.is_some()))?;
+    (!stopped.is_empty() && remaining.iter().all(|(_, import)| import.is_some())).then(|| {
+        StopBlocker {
+            volume: volume.report.name.clone(),
+            cause: format!(
+                "{} has unconfirmed blocks, whose reads may need every voter until the imports in \
+                 `qvol status` end",
+                survey.get_name(*node)
+            ),
+        }
+    })
 }
 
 /// Returns the joint config that the learner, if there is one, leads to.

@@ -1,4 +1,4 @@
-//! The requests that read or change the cluster's policy: removals, revocations and upgrades.
+//! The requests that read or change the cluster's policy: revocations and upgrades.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    ApiError, ApiResult, HostSelection, frontends::MAX_FRONTEND_SILENCE, maintenance::check_stop,
-    service::Service, survey::Survey,
+    ApiError, ApiResult, frontends::MAX_FRONTEND_SILENCE, service::Service, survey::Survey,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -116,35 +115,4 @@ pub async fn revoke_certificate(
         )));
     }
     service.execute_intent(Operation::RevokeCertificate(serial)).await
-}
-
-pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
-    let is_catalog_current = service.cluster.is_catalog_current();
-    let catalog = service.cluster.get_catalog().await?;
-    let node = qvol_core::NodeId::from_name(&name);
-    if catalog.is_removed(node) && catalog.find_generation(node).is_none() {
-        // An outdated catalog may lack the record with which the name has joined again.
-        return is_catalog_current.then_some(()).ok_or_else(|| {
-            ApiError::unavailable(format!(
-                "host {name} was removed, but may have joined again, and this node's catalog is not \
-                 current: see `qvol status`, and retry"
-            ))
-        });
-    }
-    let verdict =
-        check_stop(service, &HostSelection { nodes: vec![name.clone()], rack: None }).await?;
-    if let Some(blocker) = verdict.blockers.first() {
-        return Err(ApiError::refused(format!(
-            "volume {} needs host {name} ({}); see `qvol host ok-to-stop {name}`, and drain the host",
-            blocker.volume, blocker.cause
-        )));
-    }
-    if let Some(volume) = verdict.diverged_volumes.first().or(verdict.attached_volumes.first()) {
-        return Err(ApiError::refused(format!(
-            "host {name} has a client or a diverged replica of volume {volume}; see `qvol host \
-             ok-to-stop {name}`, and stop its node once you need neither"
-        )));
-    }
-    let removal_count = catalog.policy.count_removals();
-    service.execute_intent(Operation::RemoveHost { name, removal_count }).await
 }

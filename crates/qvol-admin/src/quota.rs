@@ -1,6 +1,7 @@
 //! Keeps one reader's certificate from using what the others need.
 
 use std::{
+    cell::Cell,
     collections::HashMap,
     sync::{Arc, Mutex, PoisonError},
     time::Duration,
@@ -33,7 +34,7 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Quota {
     pub connection_permits: Arc<Semaphore>,
-    request_permits: Semaphore,
+    request_permits: Arc<Semaphore>,
 }
 
 /// By certificate chain, for as long as a connection uses it.
@@ -47,7 +48,7 @@ impl Quotas {
         let quota = quotas.entry(chain.to_vec()).or_insert_with(|| {
             Arc::new(Quota {
                 connection_permits: Semaphore::new(MAX_CONNECTION_COUNT).into(),
-                request_permits: Semaphore::new(MAX_REQUEST_COUNT),
+                request_permits: Semaphore::new(MAX_REQUEST_COUNT).into(),
             })
         });
         quota.clone()
@@ -93,11 +94,21 @@ pub async fn admit_request(
         .map_err(|_| ApiError::invalid(format!("the request's body took over {BODY_TIMEOUT:?}")))?
         .map_err(|error| ApiError::invalid(format!("cannot read the request's body: {error}")))?;
     // A client asks for `/v1/node` to check on its own slow request, which holds a permit.
-    let _permit = match quota.as_ref().filter(|_| parts.uri.path() != "/v1/node") {
-        Some(quota) => quota.request_permits.acquire().await.ok(),
+    let permit = match quota.as_ref().filter(|_| parts.uri.path() != "/v1/node") {
+        Some(quota) => quota.request_permits.clone().acquire_owned().await.ok(),
         None => None,
     };
-    Ok(next.run(Request::from_parts(parts, body.into())).await)
+    let response = next.run(Request::from_parts(parts, body.into()));
+    Ok(REQUEST_PERMIT.scope(Cell::new(permit), response).await)
+}
+
+tokio::task_local! {
+    static REQUEST_PERMIT: Cell<Option<OwnedSemaphorePermit>>;
+}
+
+/// Call this before a wait for the store or a lock, so that it delays no request that needs neither.
+pub fn release_request_permit() {
+    _ = REQUEST_PERMIT.try_with(Cell::take);
 }
 
 #[cfg(test)]

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    maintenance::find_host, service::Service, survey::Survey, surveyed_volume::SurveyedVolume, *,
+    cluster::DOWN_TIMEOUT, maintenance::find_host, service::Service, survey::Survey,
+    surveyed_volume::SurveyedVolume, *,
 };
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -98,6 +99,31 @@ pub struct AbandonmentPlan {
 }
 
 impl Service {
+    /// Asks all hosts, so that a stale catalog hides no replica and no tombstone. If the volume's outage
+    /// is short or of unknown length, its silent hosts get more time.
+    async fn survey_outage(&self, selector: &VolumeSelector) -> ApiResult<Survey> {
+        let survey = self.cluster.survey_all().await?;
+        let Ok(volume) = survey.select_volume(selector) else { return Ok(survey) };
+        let is_lasting = volume.report.state_age_seconds >= Some(DOWN_TIMEOUT.as_secs());
+        let silent = volume.list_possible_hosts().filter(|node| {
+            survey.catalog.hosts.contains_key(node) && !survey.answers.contains_key(node)
+        });
+        let silent = Vec::from_iter(silent);
+        if is_lasting
+            || check_no_majority(&survey, &volume).is_err()
+            || !self.cluster.wait_for_any_host(silent.clone()).await
+        {
+            return Ok(survey);
+        }
+        let current = self.cluster.survey_all().await?;
+        match silent.iter().any(|node| current.answers.contains_key(node)) {
+            true => Ok(current),
+            false => Err(ApiError::unavailable(format!(
+                "a host of {selector} runs, and answers late; see `qvol status`, and retry"
+            ))),
+        }
+    }
+
     /// `from` is the survivor's host, or its replica id.
     pub async fn plan_recovery(
         &self,
@@ -105,8 +131,7 @@ impl Service {
         from: Option<&str>,
         is_store_optional: bool,
     ) -> ApiResult<RecoveryPlan> {
-        // All hosts, so that a stale catalog hides no replica and no tombstone.
-        let survey = self.cluster.survey_all().await?;
+        let survey = self.survey_outage(selector).await?;
         let volume = survey.select_volume(selector)?;
         let id = volume.location.volume;
         let refuse =
@@ -165,7 +190,7 @@ impl Service {
             doubtful_write_count: commit_index.saturating_sub(survivor.complete_index),
             survivor_damage: describe_damage(survivor),
             discarded_nodes: Vec::new(),
-            lost_nodes: list_lost_nodes(&survey, volume.location.nodes),
+            lost_nodes: list_lost_nodes(&survey, volume.list_possible_hosts()),
         })
     }
 
@@ -293,7 +318,7 @@ impl Service {
     }
 
     pub async fn plan_abandonment(&self, selector: &VolumeSelector) -> ApiResult<AbandonmentPlan> {
-        let survey = self.cluster.survey_all().await?;
+        let survey = self.survey_outage(selector).await?;
         let volume = match survey.select_volume(selector) {
             Ok(volume) => volume,
             Err(error) => {
@@ -307,12 +332,12 @@ impl Service {
         Ok(AbandonmentPlan {
             volume_id,
             copies: describe_copies(&survey, &survey.list_copies(volume_id)),
-            lost_nodes: list_lost_nodes(&survey, volume.location.nodes),
+            lost_nodes: list_lost_nodes(&survey, volume.list_possible_hosts()),
         })
     }
 
-    /// Covers a volume that neither a host nor the catalog lists: one that is abandoned already, or
-    /// whose create lost all its hosts.
+    /// Covers a volume that neither a host nor the catalog lists: one that is abandoned already, that
+    /// only a silent host has reported, or whose create lost all its hosts.
     async fn plan_unlisted_abandonment(
         &self,
         survey: &Survey,
@@ -326,6 +351,10 @@ impl Service {
             .get(&volume_id)
             .is_some_and(|it| it.name == selector.name)
         {
+            return Some(plan);
+        }
+        let hidden = self.list_hidden_volumes(survey, survey.list_silent_hosts()).await;
+        if hidden.iter().any(|(name, it)| *name == selector.name && it.volume == volume_id) {
             return Some(plan);
         }
         let OperationReply::Intents(intents) = self.query_store(Operation::ListIntents).await?

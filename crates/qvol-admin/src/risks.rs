@@ -71,7 +71,8 @@ pub fn diagnose_seeds(survey: &Survey, node: &str, seeds: &[Seed]) -> Option<Pro
             .filter(|(id, host)| **id == seed.node || host.peer_address == seed.address)
             .peekable();
         match hosts.peek() {
-            Some(_) => hosts.all(|(id, _)| !survey.answers.contains_key(id)),
+            Some(_) => hosts
+                .all(|(id, _)| !survey.answers.contains_key(id) || catalog.policy.is_draining(*id)),
             None => catalog.is_removed(seed.node),
         }
     };
@@ -79,8 +80,8 @@ pub fn diagnose_seeds(survey: &Survey, node: &str, seeds: &[Seed]) -> Option<Pro
         Problem::new(
             ProblemKind::NoLiveSeed,
             format!("host {node}"),
-            "each of its `seeds` is removed or down, so a new host may not find the cluster".into(),
-            "start one, or list running hosts in `seeds` on every machine".into(),
+            "each of its `seeds` is removed, draining or down, so a new host or a command may not find the cluster".into(),
+            "start one, or list hosts that stay in `seeds` on every machine".into(),
         )
     })
 }

@@ -21,6 +21,7 @@ use crate::{
 };
 
 /// The local node's cached catalog, and the status of each host that answered.
+#[derive(Clone)]
 pub struct Survey {
     pub catalog: CatalogCopy,
     /// The node follows a store that is up and repaired.
@@ -57,6 +58,11 @@ impl Survey {
     /// Whether `node` has answered for all its disks, so that it lacks any replica that it did not list.
     pub(crate) fn has_listed_replicas(&self, node: NodeId) -> bool {
         self.answers.get(&node).is_some_and(HostStatus::has_all_disks)
+    }
+
+    /// Returns the hosts that have not answered for all their disks.
+    pub(crate) fn list_silent_hosts(&self) -> Vec<NodeId> {
+        self.catalog.hosts.keys().copied().filter(|it| !self.has_listed_replicas(*it)).collect()
     }
 
     /// A host also answers while the disk of `member` is not open or hangs.
@@ -240,7 +246,14 @@ impl Survey {
             snapshots: SnapshotReport::list_all(config, controller),
             events: Vec::new(),
         };
-        Some(SurveyedVolume { location, config: Some(config.clone()), report })
+        let listed = evidence.catalog_entry.filter(|_| controller.is_none());
+        let listed =
+            listed.iter().flat_map(|(_, it)| it.list_unremoved_nodes(&self.catalog.policy));
+        let other_nodes = Vec::from_iter(
+            listed
+                .filter(|node| !location.nodes.contains(node) && !self.has_listed_replicas(*node)),
+        );
+        Some(SurveyedVolume { location, other_nodes, config: Some(config.clone()), report })
     }
 
     /// Lowers the state that a controller reports if members' hosts do not confirm it.
@@ -285,6 +298,9 @@ impl Survey {
         let has_answered = self.has_shard_answered(member);
         let is_voter = config.has_voter(member.replica);
         let fault = match (own_status.map(|status| &status.condition), controller_view) {
+            _ if self.catalog.policy.is_banned(member.node, member.host_generation) => {
+                Some(ReplicaFault::Lost)
+            }
             _ if !has_answered => None,
             (None, _) if misplaced.iter().any(|it| it.replica == member.replica) => {
                 Some(ReplicaFault::Misplaced)
@@ -388,7 +404,7 @@ impl Survey {
             snapshots: Vec::new(),
             events: Vec::new(),
         };
-        SurveyedVolume { location: location.clone(), config: None, report }
+        SurveyedVolume { location: location.clone(), other_nodes: Vec::new(), config: None, report }
     }
 
     /// Returns every known host, sorted by rack and name.
@@ -396,8 +412,8 @@ impl Survey {
         let mut replica_counts: HashMap<NodeId, ReplicaCounts> = HashMap::new();
         for group in self.group_by_name(volumes) {
             for volume in group.volumes {
-                for node in &volume.location.nodes {
-                    let counts = replica_counts.entry(*node).or_default();
+                for node in volume.list_possible_hosts() {
+                    let counts = replica_counts.entry(node).or_default();
                     counts.member_count += 1;
                     counts.leftover_count += usize::from(group.is_leftover(volume));
                 }

@@ -13,7 +13,7 @@ use qvol_transport::credentials::Identity;
 
 use crate::{
     api::{Selected, Shared},
-    cluster::Cluster,
+    cluster::{Cluster, Coverage},
     survey::Survey,
     *,
 };
@@ -119,7 +119,7 @@ impl Cluster {
         if let Some(location) = listed.filter(|it| it.tenant == Some(tenant)) {
             return Ok(location.volume);
         }
-        match self.select_volume(selector).await {
+        match self.select_volume_with(selector, Coverage::Majority).await {
             Ok((_, volume)) if volume.location.tenant == Some(tenant) => Ok(volume.location.volume),
             Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
             Err(error) if error.kind == ErrorKind::Refused => Err(ApiError::refused(format!(

@@ -48,6 +48,7 @@ impl QuotaPermit {
 
 impl QuotaLocks {
     pub async fn lock_tenant(&self, catalog: &Catalog, tenant: TenantId) -> ApiResult<QuotaPermit> {
+        crate::quota::release_request_permit();
         let node_lock = self
             .0
             .lock()

@@ -159,6 +159,14 @@ async fn delete_tenant(State(service): Shared, Name { name }: Name) -> ApiResult
         None => Ok(()),
     };
     check_empty().await?;
+    let survey = service.cluster.survey_all().await?;
+    let hidden = service.list_hidden_volumes(&survey, survey.list_silent_hosts()).await;
+    if let Some((volume, location)) = hidden.iter().find(|(_, it)| it.tenant == Some(tenant)) {
+        return Err(ApiError::refused(format!(
+            "tenant {name} has the volume {volume} with the id {}, whose hosts do not answer: start them, and delete it first",
+            location.volume
+        )));
+    }
     // The second check finds a create that has ended, and the quota of 0 undoes one that has not.
     let quota_bytes = service.find_quota(Some(tenant)).await?;
     service.execute_intent(Operation::SetQuota { tenant, quota_bytes: Some(0) }).await?;

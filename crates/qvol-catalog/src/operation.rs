@@ -80,6 +80,11 @@ pub enum Operation {
         name: String,
         removal_count: u64,
     },
+    /// Bans `generation` of a removed host, which its invitations carry, unless it has joined again.
+    RevokeInvitations {
+        name: String,
+        generation: u32,
+    },
     /// Takes the form of [`qvol_core::ClusterPolicy::revoked_serials`].
     RevokeCertificate(String),
     /// Raises the cluster's version to this feature level, if every host has it.
@@ -109,6 +114,9 @@ pub enum Operation {
         holder: u64,
     },
     SetImageShared(ImageId, bool),
+    /// Returns [`OperationReply::Volumes`]: those in the stored reports of these hosts that the catalog
+    /// neither lists nor knows to be deleted.
+    ListUnlistedVolumes(Vec<String>),
     /// Returns [`OperationReply::Intents`].
     ListIntents,
 }
@@ -124,6 +132,8 @@ pub enum OperationReply {
     /// Another holder has the lock, and last renewed it at this revision.
     Locked(crate::Revision),
     Record(Option<crate::records::VolumeRecord>),
+    /// Each with its name.
+    Volumes(Vec<(String, VolumeLocation)>),
 }
 
 pub type OperationResult = Result<OperationReply, IntentError>;

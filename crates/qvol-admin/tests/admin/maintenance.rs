@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use qvol_admin::{ErrorKind, HostSelection, ProblemKind, ResyncLimitsRequest};
-use qvol_core::{Call, HostCall, Member, MemberState, ReplicaId, ResyncLimits, VolumeConfig};
+use qvol_core::{
+    Call, DiskMode, HostCall, ImportState, ImportStatus, Member, MemberState, ReplicaId,
+    ResyncLimits, ShardState, Slot, VolumeConfig,
+};
 
 use crate::{fleet::*, server::TestServer};
 
@@ -279,4 +282,71 @@ fn stop_does_not_count_on_a_disk_that_returns_after_the_syncs() {
         fleet.silent_hosts.clear();
     });
     assert_eq!(list_blockers(&server, &["host0"], None), ["vm"]);
+}
+
+/// host4 has replaced host3, and only the outdated replica on host3 answers.
+fn build_fleet_with_outdated_replica() -> Fleet {
+    let mut fleet = Fleet::new(6);
+    fleet.add_volume("vm", [1, 2, 3]);
+    fleet.remove_controller("vm");
+    [1, 2].into_iter().for_each(|index| fleet.silence_host(index));
+    fleet
+}
+
+#[test]
+fn host_that_only_the_catalog_names_may_hold_the_newest_replica() {
+    let mut fleet = build_fleet_with_outdated_replica();
+    fleet.volumes.get_mut("vm").unwrap().nodes[2] = get_node_id(4);
+    fleet.silence_host(4);
+    let server = TestServer::start(fleet);
+    let status = server.client.get_status().unwrap();
+    assert_eq!(status.hosts[4].replica_count, 1);
+    let problem = status.problems.iter().find(|problem| problem.subject == "volume vm").unwrap();
+    crate::assert_contains(&problem.action, "start host4");
+    let plan = server.client.plan_recovery(&"vm".into(), None, true).unwrap();
+    assert_eq!(plan.lost_nodes, ["host1", "host2", "host4"]);
+}
+
+#[test]
+fn silent_disk_is_not_removed_while_any_volume_lacks_its_majority() {
+    let mut fleet = build_fleet_with_outdated_replica();
+    let host = fleet.get_host(4);
+    for (slot, state) in [(Slot(0), ShardState::Running), (Slot(1), ShardState::Opening)] {
+        host.host.disks.insert(slot, DiskMode::Active);
+        host.shards.insert(slot, state);
+    }
+    let error = TestServer::start(fleet).client.remove_disk("host4", 1).unwrap_err();
+    crate::assert_contains(&error.message, "may hold a replica of vm");
+}
+
+#[test]
+fn stop_is_refused_while_the_remaining_voters_need_it_to_confirm_blocks() {
+    let mut fleet = Fleet::new(4);
+    fleet.add_volume("vm", [1, 2, 3]);
+    let import = Some(ImportStatus {
+        state: ImportState::Confirming,
+        remaining_bytes: 0,
+        blocked_offset: None,
+        is_waiting_for_space: false,
+        unconfirmed_offset: Some(0),
+    });
+    [1, 3].into_iter().for_each(|index| fleet.get_replica(index, "vm").import = import);
+    let server = TestServer::start(fleet);
+    assert_eq!(list_blockers(&server, &["host2"], None), ["vm"]);
+    assert!(list_blockers(&server, &["host1"], None).is_empty());
+}
+
+#[test]
+fn concurrent_reports_share_their_surveys() {
+    const REQUEST_COUNT: usize = 24;
+    let mut fleet = Fleet::new(4);
+    fleet.silence_host(3);
+    let server = TestServer::start(fleet);
+    std::thread::scope(|scope| {
+        for _ in 0..REQUEST_COUNT {
+            scope.spawn(|| server.client.list_hosts().unwrap());
+        }
+    });
+    let survey_count = list_called_hosts(&server).len() / 4;
+    assert!(survey_count <= REQUEST_COUNT / 2, "{survey_count}");
 }

@@ -166,3 +166,18 @@ fn diverged_copy_is_chosen_beside_its_replacement_on_the_same_host() {
     assert_contains(&choose_source("host1").unwrap_err().message, &id);
     assert_eq!(choose_source(&id).unwrap(), ReplicaId(7));
 }
+
+#[test]
+fn host_that_is_2_s_late_in_a_new_outage_prevents_a_recovery() {
+    let mut fleet = Fleet::new(5);
+    fleet.add_volume("vm", [3, 1, 2]);
+    fleet.remove_controller("vm");
+    fleet.silence_host(3);
+    fleet.get_replica(1, "vm").controller_absence = Some(std::time::Duration::ZERO);
+    fleet.answer_delays.insert(get_node_id(2), std::time::Duration::from_secs(2));
+    let server = TestServer::start(fleet);
+    let client = &server.client;
+    let error = client.plan_recovery(&"vm".into(), None, true).unwrap_err();
+    assert_contains(&error.message, "answers late");
+    assert!(client.plan_abandonment(&"vm".into()).is_err());
+}

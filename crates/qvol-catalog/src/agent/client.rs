@@ -21,6 +21,7 @@ use super::{
     io::Failure,
     moves::drain::{check_drain_change, list_diverged_volumes},
     policy::{finalize_upgrade, remove_host, update_policy},
+    reconciler::list_unlisted_volumes,
     tenant_locks::{lock_tenant, unlock_tenant},
     volume::build_not_found_error,
 };
@@ -118,6 +119,23 @@ pub(super) async fn run_operation(
                     remove_host(policy, &name, generation, removal_count)
                 })
                 .await?
+        }
+        Operation::RevokeInvitations { name, generation } => {
+            let node = NodeId::from_name(&name);
+            let revoke = |policy: &mut ClusterPolicy, catalog: &CatalogCopy, _| {
+                if catalog.find_generation(node).is_some() {
+                    return Err(IntentError::Refused(format!(
+                        "host {name} has just joined: retry"
+                    )));
+                }
+                policy.ban_host(node, generation);
+                Ok(())
+            };
+            request.change_policy(Transaction::default(), revoke).await?
+        }
+        Operation::ListUnlistedVolumes(hosts) => {
+            let volumes = request.retry(async || list_unlisted_volumes(context, &hosts).await);
+            return Ok(OperationReply::Volumes(volumes.await?));
         }
         Operation::RevokeCertificate(serial) => {
             let revoke = |policy: &mut ClusterPolicy, _: &CatalogCopy, _| {
@@ -227,6 +245,7 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
         | Operation::GetRecord(name)
         | Operation::CreateTenant { name, .. }
         | Operation::RemoveHost { name, .. }
+        | Operation::RevokeInvitations { name, .. }
         | Operation::DrainHost(name)
         | Operation::CancelDrain(name) => validate_name(name),
         Operation::RevokeCertificate(_)
@@ -238,6 +257,7 @@ fn validate_operation(operation: &Operation) -> Result<(), String> {
         | Operation::UnlockTenant { .. }
         | Operation::SetImageShared(..)
         | Operation::ListIntents
+        | Operation::ListUnlistedVolumes(_)
         | Operation::CheckDeletion(_) => Ok(()),
     }
 }

@@ -14,7 +14,7 @@ use futures::{
     future::{OptionFuture, join3},
     stream::FuturesUnordered,
 };
-use qvol_core::{HostCall, REPLICA_COUNT};
+use qvol_core::{HostCall, REPLICA_COUNT, VolumeLocation};
 
 use super::{
     abandonment::restore_abandonments,
@@ -125,7 +125,15 @@ async fn run_reconciler(context: &Rc<Context>) {
         io.sleep(if is_repaired { interval.max(Duration::from_secs(1)) } else { interval / 2 })
             .await;
     }
-    context.syncer.state.borrow_mut().is_yielding_lease = false;
+    let has_yielded = std::mem::take(&mut context.syncer.state.borrow_mut().is_yielding_lease);
+    // While most hosts are down, no reconciler stays for a whole `COMPACTION_INTERVAL`.
+    if let Some((time, _)) = reconciler.next_compaction.as_mut()
+        && has_yielded
+        && context.syncer.state.borrow().history == history
+    {
+        *time = Duration::ZERO;
+        reconciler.compact_history(context).await;
+    }
     context.intents.borrow_mut().retain(|_, progress| progress.is_active);
 }
 
@@ -141,6 +149,39 @@ async fn reaches_most_hosts(context: &Context) -> Result<bool, Failure> {
     let replies = FuturesUnordered::from_iter(sample.into_iter().map(ask_host));
     let answers = replies.filter(|reply| std::future::ready(reply.is_ok()));
     Ok(answers.take(required_count).count().await == required_count)
+}
+
+/// See [`crate::Operation::ListUnlistedVolumes`]. The reconciler lists a reported volume only while one
+/// of its hosts answers.
+pub(super) async fn list_unlisted_volumes(
+    context: &Context,
+    hosts: &[String],
+) -> Result<Vec<(String, VolumeLocation)>, Failure> {
+    let (io, mut volumes) = (&context.io, BTreeMap::new());
+    let catalog = io.get_local_catalog().await?;
+    for hosts in hosts.chunks(STATUS_PAGE_SIZE) {
+        let keys = hosts.iter().map(|host| format!("{STATUS_PREFIX}{host}")).collect();
+        let mut entries = io.execute(StoreRequest::Get(keys)).await?.entries;
+        // A backup also has the reports of retired hosts.
+        entries.retain(|entry| entry.revision >= context.syncer.state.borrow().history_revision);
+        for replica in entries.iter().filter_map(decode::<HostReport>).flat_map(|it| it.replicas) {
+            let volume = replica.record.volume;
+            if catalog.list_locations(&replica.name).all(|it| it.volume != volume)
+                && !catalog.is_leftover(&replica.name, volume)
+            {
+                let location = replica.record.get_location();
+                volumes.insert(get_tombstone_key(volume), (replica.name, location));
+            }
+        }
+    }
+    for keys in Vec::from_iter(volumes.keys().cloned()).chunks(STATUS_PAGE_SIZE) {
+        for entry in io.execute(StoreRequest::Get(keys.to_vec())).await?.entries {
+            if is_deletion(&entry) {
+                volumes.remove(&entry.key);
+            }
+        }
+    }
+    Ok(volumes.into_values().collect())
 }
 
 impl Reconciler {
@@ -220,12 +261,11 @@ impl Reconciler {
         Ok(())
     }
 
-    /// The lease needs only the store, but intents need the hosts.
+    /// The lease needs only the store, but intents, listings and the policy need the hosts.
     async fn check_reachability(&mut self, context: &Context) -> Result<(), Failure> {
         if context.io.get_time() >= self.next_reachability_check_time {
             self.next_reachability_check_time = context.io.get_time() + SURVEY_INTERVAL;
-            let has_intents = !context.intents.borrow().is_empty();
-            let is_yielding = has_intents && !reaches_most_hosts(context).await?;
+            let is_yielding = !reaches_most_hosts(context).await?;
             context.syncer.state.borrow_mut().is_yielding_lease = is_yielding;
         }
         Ok(())

@@ -171,3 +171,24 @@ fn host_below_the_finalized_level_serves_and_writes_nothing_to_the_store() {
     cluster.write_block(3);
     cluster.run_operation(0, Operation::SetRebalancingPaused(true)).unwrap();
 }
+
+#[test]
+fn reconciler_that_reaches_no_host_yields_without_an_intent() {
+    let mut cluster = Cluster::new(5);
+    cluster.run_for(CONVERGENCE_TIME);
+    let leader = cluster.get_leader();
+    cluster.isolated_hosts.insert(leader);
+    cluster.run_for(crate::from_secs(60));
+    assert_ne!(cluster.get_leader(), leader);
+}
+
+#[test]
+fn history_is_compacted_while_most_hosts_are_down() {
+    let mut cluster = Cluster::new(9);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.kill_hosts(3..9);
+    let after = cluster.store.execute(StoreRequest::Get(Vec::new())).unwrap().revision;
+    cluster.run_for(crate::from_secs(150));
+    let request = StoreRequest::ReadChanges { prefix: String::new(), after, through: after + 1 };
+    assert_eq!(cluster.store.execute(request), Err(StoreError::Compacted));
+}

@@ -183,7 +183,10 @@ fn a_tenant_manages_its_volumes_with_and_without_the_store() {
     );
     assert_contains(&red.run_failing("tenant set red --quota none"), "may not");
     assert_contains(&red.run_failing("volume set own --weight 200"), "may not");
-    assert_contains(&cluster.get_node("node1").read_log(), "role=admin name=\"alice\" tenant=");
+    assert_contains(
+        &cluster.get_node("node1").read_log(),
+        "role=admin certificate_name=\"alice\" tenant=",
+    );
 
     cluster.run_dev(&["store", "stall"]);
     red.run("snapshot create imported first");

@@ -85,7 +85,7 @@ fn reloads_of_the_frontend_and_of_the_members_disconnect_no_client() {
 }
 
 #[test]
-fn the_members_succeed_a_frontend_whose_host_is_removed() {
+fn the_members_succeed_a_frontend_whose_certificate_is_revoked() {
     let options = ScenarioOptions { should_kill_store: false, ..ScenarioOptions::default() };
     let scenario = Scenario::start(options);
     let attach = scenario.start_host_attach("attach", "node5");
@@ -93,7 +93,11 @@ fn the_members_succeed_a_frontend_whose_host_is_removed() {
     wait_for_attached_controllers(&scenario);
     scenario.control_nodes("stop", &["node5"]);
     scenario.run(&["host", "drain", "node5"]);
-    scenario.run(&["host", "remove", "node5"]);
+    let refusal = scenario.run_failing(&["host", "remove", "node5"]);
+    assert!(refusal.contains("`qvol attach` of host node5"), "{refusal}");
+    let certificates = scenario.run_json(&["cert", "list"]);
+    let certificate = certificates.as_array().unwrap().iter().find(|it| it["name"] == "node5");
+    scenario.run(&["cert", "revoke", certificate.unwrap()["serial"].as_str().unwrap()]);
     scenario.wait_for_volumes("a member runs the controller", |volume| {
         REPLICA_NODES.iter().any(|node| volume["controller"] == *node)
     });

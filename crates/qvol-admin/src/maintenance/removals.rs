@@ -1,0 +1,149 @@
+//! The checks before a host or a disk is banned for good. A silent one may hold or serve anything.
+
+use std::collections::BTreeSet;
+
+use qvol_catalog::{Operation, OperationReply};
+use qvol_core::{ClientName, NodeId, ReplicaStatus, VolumeLocation};
+use qvol_transport::credentials::{Identity, Role};
+
+use super::check_stop;
+use crate::{service::Service, survey::Survey, surveyed_volume::SurveyedVolume, *};
+
+pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
+    let cluster = &service.cluster;
+    let is_catalog_current = cluster.is_catalog_current();
+    let catalog = cluster.get_catalog().await?;
+    let node = NodeId::from_name(&name);
+    if catalog.is_removed(node) && catalog.find_generation(node).is_none() {
+        // An outdated catalog may lack the record with which the name has joined again.
+        if !is_catalog_current {
+            return Err(ApiError::unavailable(format!(
+                "host {name} was removed, but may have joined again, and this node's catalog is not \
+                 current: see `qvol status`, and retry"
+            )));
+        }
+        let generation = catalog.policy.get_host(node).min_generation;
+        return service.execute_intent(Operation::RevokeInvitations { name, generation }).await;
+    }
+    let is_running = catalog.hosts.contains_key(&node) && cluster.wait_for_any_host([node]).await;
+    let verdict =
+        check_stop(service, &HostSelection { nodes: vec![name.clone()], rack: None }).await?;
+    if let Some(blocker) = verdict.blockers.first() {
+        return Err(ApiError::refused(format!(
+            "volume {} needs host {name} ({}); see `qvol host ok-to-stop {name}`, and drain the host",
+            blocker.volume, blocker.cause
+        )));
+    }
+    let survey = cluster.survey_all().await?;
+    if is_running && !survey.answers.contains_key(&node) {
+        return Err(ApiError::unavailable(format!(
+            "host {name} runs, but did not report its clients and replicas in time; retry"
+        )));
+    }
+    let volumes = survey.list_volumes();
+    let (attached, diverged) = super::list_attached_and_diverged_volumes(&survey, &[node]);
+    if let Some(volume) = diverged.first().or(attached.first()) {
+        return Err(ApiError::refused(format!(
+            "host {name} has a client or a diverged replica of volume {volume}; see `qvol host \
+             ok-to-stop {name}`, and stop its node once you need neither"
+        )));
+    }
+    let identity = Identity {
+        role: Role::Host,
+        name: name.clone(),
+        tenant: None,
+        ..service.credentials.get_identity()
+    };
+    if let Some(volume) = find_guest_volume(&survey, &volumes, &identity) {
+        return Err(ApiError::refused(format!(
+            "a client uses volume {volume} through the node or the `qvol attach` of host {name}; \
+             migrate or stop it or, if it is gone, run `qvol volume handover {volume}`"
+        )));
+    }
+    if !survey.has_listed_replicas(node)
+        && let Some(volume) = service.find_unlocated_volume(&survey, &volumes, node).await
+    {
+        return Err(ApiError::refused(format!(
+            "host {name} does not list all its replicas, and may hold a replica of {volume}"
+        )));
+    }
+    let removal_count = catalog.policy.count_removals();
+    service.execute_intent(Operation::RemoveHost { name, removal_count }).await
+}
+
+/// Returns a volume with a client on a `qvol attach` that has the certificate of `host`, or on its
+/// silent node. A guest counts while it has the writer role, because it may be reconnecting.
+fn find_guest_volume<'a>(
+    survey: &Survey,
+    volumes: &'a [SurveyedVolume],
+    host: &Identity,
+) -> Option<&'a str> {
+    let attaches = (survey.list_frontends().into_values())
+        .filter(|it| host.get_node_id(Some(&it.status.instance)) == Ok(it.id));
+    let silent_node =
+        Some(NodeId::from_name(&host.name)).filter(|node| !survey.answers.contains_key(node));
+    let frontends = BTreeSet::from_iter(attaches.map(|it| it.id).chain(silent_node));
+    let names = Vec::from_iter(frontends.iter().map(|id| survey.get_name(*id)));
+    let has_client = |volume: &&SurveyedVolume| {
+        let writers = volume.config.iter().map(|it| &it.writer).filter(|it| it.guest_id.is_some());
+        let mut records = writers.flat_map(|it| it.holders.iter().chain(it.get_successor_record()));
+        volume.report.frontends.iter().any(|name| names.contains(name))
+            || records.any(|it| {
+                it.client.name != ClientName::Plain && frontends.contains(&it.session.frontend)
+            })
+    };
+    volumes.iter().find(has_client).map(|volume| volume.report.name.as_str())
+}
+
+impl Service {
+    /// Describes a volume that may have a replica on a silent disk of `node`. Only a volume's majority
+    /// knows its members: a single replica and the catalog can both have missed a replacement.
+    /// `survey` must cover all hosts.
+    pub(crate) async fn find_unlocated_volume(
+        &self,
+        survey: &Survey,
+        volumes: &[SurveyedVolume],
+        node: NodeId,
+    ) -> Option<String> {
+        let is_unlocated = |volume: &SurveyedVolume| {
+            let copies = || survey.list_copies(volume.location.volume).into_iter();
+            !volume.is_serving()
+                && (volume.location.nodes.contains(&node)
+                    || !ReplicaStatus::has_majority(copies().map(|(_, copy)| copy)))
+        };
+        for group in survey.group_by_name(volumes) {
+            let mut current = group.volumes.iter().filter(|it| !group.is_leftover(it));
+            if let Some(volume) = current.find(|it| is_unlocated(it)) {
+                let name = &volume.report.name;
+                return Some(format!("{name}, which has no controller; see `qvol status`"));
+            }
+        }
+        let (name, location) = self.list_hidden_volumes(survey, vec![node]).await.pop()?;
+        Some(format!(
+            "{name}, which no other host reports; start one of its hosts or, if it is not needed, \
+             run `qvol volume delete {name} --id {} --without-majority`",
+            location.volume
+        ))
+    }
+
+    /// Returns the volumes that only the stored reports of `nodes` show, if the store answers.
+    pub(crate) async fn list_hidden_volumes(
+        &self,
+        survey: &Survey,
+        nodes: Vec<NodeId>,
+    ) -> Vec<(String, VolumeLocation)> {
+        let hosts = nodes.into_iter().map(|node| survey.get_name(node)).collect();
+        let Some(OperationReply::Volumes(mut volumes)) =
+            self.query_store(Operation::ListUnlistedVolumes(hosts)).await
+        else {
+            return Vec::new();
+        };
+        // A member that answers either shows the volume, or proves the report to be outdated.
+        volumes.retain(|(_, location)| {
+            !survey.is_deleted(location.volume)
+                && survey.list_copies(location.volume).is_empty()
+                && !location.nodes.iter().any(|node| survey.has_listed_replicas(*node))
+        });
+        volumes
+    }
+}

@@ -1,0 +1,87 @@
+"""`qvol host remove` cuts off no guest, bans no unlisted copy, and revokes every certificate."""
+
+import signal
+
+from harness.cluster import is_listening
+from harness.deployment import Deployment, read_store
+from harness.nbd_client import NbdClient
+from harness.processes import start_process
+from harness.verdicts import check_promise, register_case, require_condition
+
+REFUSED = 5
+
+
+@register_case("attach", "paused_node")
+def host_with_running_guest(variant):
+    cluster = Deployment(4)
+    export = f"disk:{cluster.create_volume()}@guest"
+    path = cluster.nodes["node4"].nbd_socket
+    if variant == "attach":
+        path = cluster.directory / "attach.sock"
+        command = cluster.build_host_command("node4", f"attach --socket {path}")
+        start_process(*command, log_name="attach")
+        require_condition(lambda: is_listening(path), 20, path)
+    guest = NbdClient(path, export, timeout=30)
+    guest.write_block(0)
+    if variant == "paused_node":
+        cluster.signal_nodes(signal.SIGSTOP, "node4")
+    else:
+        # The frontend reports its name every 2 s.
+        require_condition(
+            lambda: cluster.query_json("upgrade status")["frontends"], 20, "its report"
+        )
+    removal = cluster.try_cli("host remove node4", via="node1")
+    cluster.signal_nodes(signal.SIGCONT, "node4")
+    check_promise(removal.returncode == REFUSED, removal.text)
+    guest.write_block(1)
+    cluster.run_cli("volume handover disk")
+    guest.socket.close()
+    cluster.retry_cli("host remove node4", via="node1")
+
+
+@register_case()
+def invited_host_is_removed_again():
+    cluster = Deployment(4)
+    cluster.create_volume()
+    cluster.retry_cli("host remove node4", via="node1")
+    cluster.stop_nodes("node4")
+    cluster.add_machine("replacement", "node4")
+    cluster.write_config()
+    cluster.join_host("node4")
+    cluster.run_cli("host remove node4", via="node1")
+    cluster.start_nodes("replacement", wait=False)
+    path = cluster.nodes["replacement"].nbd_socket
+    require_condition(lambda: is_listening(path), 20, path)
+    result = cluster.try_write_block("replacement", timeout=3)
+    check_promise(result != "done", f"the write of the removed host gave {result=}")
+
+
+@register_case()
+def hosts_of_a_volume_that_only_their_reports_list():
+    """The reconciler is paused, so it does not list the volume before its hosts die."""
+    cluster = Deployment(5)
+    require_condition(lambda: "surveyed" not in read_store(), 60, "the first repair")
+    reconciler = cluster.get_reconciler()
+    via, *hosts = (name for name in cluster.nodes if name != reconciler)
+    cluster.signal_nodes(signal.SIGSTOP, reconciler)
+    command = f"volume create job --generate-name --size 1MiB --nodes {','.join(hosts)}"
+    name = cluster.run_cli(command, via=via).stdout.strip()
+    key = f"status/{hosts[0]}"
+    require_condition(lambda: name in read_store().get(key, ""), 30, "the report")
+    cluster.kill_nodes(*hosts)
+    cluster.signal_nodes(signal.SIGCONT, reconciler)
+    removal = cluster.try_cli(f"host remove {hosts[0]}", via=via)
+    check_promise(removal.returncode == REFUSED and name in removal.text, removal.text)
+    options = f"--id {name[-16:]} --without-majority"
+    cluster.run_cli(f"volume delete {name} {options}", via=via)
+    cluster.retry_cli(f"host remove {hosts[0]}", via=via)
+
+
+@register_case()
+def status_warns_before_the_last_seed_stops():
+    cluster = Deployment(4)
+    for name in ("node1", "node2", "node3"):
+        assert "no_live_seed" not in cluster.list_problem_kinds()
+        cluster.run_cli(f"host drain {name}")
+    kinds = cluster.list_problem_kinds()
+    check_promise("no_live_seed" in kinds, f"with every seed drained: {kinds=}")

@@ -146,7 +146,8 @@ impl Connection {
         if self.get_requests().is_some_and(|it| it.session.has_queued_disconnect(&self.input)) {
             CloseKind::Disconnected
         } else {
-            self.stream.classify_close()
+            // A tool must not reconnect with its tag.
+            self.stream.classify_close(self.target.tag.is_none())
         }
     }
 

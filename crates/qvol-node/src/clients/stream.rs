@@ -182,12 +182,14 @@ impl Stream {
     }
 
     /// Returns how the connection has ended, if the client sent no NBD_CMD_DISC.
-    pub fn classify_close(&mut self) -> CloseKind {
+    pub fn classify_close(&mut self, may_reconnect: bool) -> CloseKind {
         if let Ok(Err(error)) = rustix::net::sockopt::socket_error(self.get_socket()) {
             self.record_failure(&error.into());
         }
         match self.peer_state {
             PeerState::HungUp | PeerState::Closed => CloseKind::Closed,
+            // This server closes it, and the client cannot come back.
+            PeerState::Open if !may_reconnect => CloseKind::Closed,
             PeerState::Open | PeerState::TimedOut => CloseKind::Lost,
         }
     }

@@ -1,5 +1,6 @@
 """The writer rules do not take a client for its own rival, and free the role of a dead one."""
 
+import subprocess
 import time
 
 from cases.clients.ordinary_clients import try_open
@@ -106,3 +107,40 @@ def guest_dies_with_its_frontend(fault):
         cluster.start_nodes("node4")
     outcome = try_handshake(cluster, "node1", "unix", get_export(guest.disk_arguments))
     check_promise(outcome == "admitted", f"the next start gave {outcome!r}")
+
+
+@register_case()
+def tool_has_guests_id_and_address():
+    """Neither `disk@web` nor `disk:VOLUME_ID@web` stands for the other."""
+    cluster = DevCluster()
+    export = f"disk:{cluster.create_volume()}@web"
+    address = cluster.get_tcp_address("node1")
+    reader, guest = NbdClient(address, "disk@web"), NbdClient(address, export)
+    outcome = try_open(address, export)
+    check_promise("in use" in outcome, f"beside the reading guest, {outcome=}")
+    guest.write_block(0)
+    outcome = try_open(address, export)
+    check_promise("in use" in outcome, f"beside the writing guest, {outcome=}")
+    reader.disconnect()
+    guest.close()
+    tool = NbdClient(address, "disk@web")
+    outcome = try_open(address, export)
+    check_promise(outcome == "done", f"the guest's reconnection has {outcome=}")
+    tool.close()
+    tool = NbdClient(address, "disk@web")
+    tool.write_block(0)
+    outcome = try_open(address, export)
+    check_promise("in use" in outcome, f"beside the writing tool, {outcome=}")
+
+
+@register_case()
+def reload_closes_tagged_tls_tool():
+    cluster = start_cluster(settings=SHORT_WRITER_WAIT)
+    options = f"--tcp --tls-directory {cluster.directory}/credentials/nbd-client"
+    uri = cluster.run_cli(f"volume uri disk --node node1 {options}").stdout.strip()
+    tool = start_process("nbdcopy", "-", uri, stdin=subprocess.PIPE, bufsize=0)
+    tool.stdin.write(b"x" * (1 << 20))
+    require_condition(lambda: cluster.show_volume()["writer"], 20, "the first write")
+    run_command(cluster.program, "reload", "--force", cluster.nodes["node1"].pid)
+    outcome = cluster.try_write_block("node2")
+    check_promise(outcome == "done", f"the next writer has {outcome=}")

@@ -140,7 +140,7 @@ impl Sessions {
     ) -> Option<&crate::ConnectedClient> {
         let report =
             self.get_report(record.session).filter(|_| self.is_live(now, record.session))?;
-        report.clients.iter().find(|connected| connected.client.may_be(&record.client))
+        report.clients.iter().find(|connected| record.is_of_client(&connected.client))
     }
 
     pub fn has_remote(&self, context: &Context) -> bool {

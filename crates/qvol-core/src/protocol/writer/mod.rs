@@ -74,6 +74,16 @@ pub struct ClientRecord {
     pub connection: ConnectionNumber,
 }
 
+impl ClientRecord {
+    /// Unlike [`ClientId::may_be`], this tells a guest from a tool with its ID and address. Only a tool's
+    /// record without a connection can be a guest's, as that of a holder of 0.2.0 is.
+    pub(crate) fn is_of_client(&self, client: &ClientId) -> bool {
+        self.client.may_be(client)
+            && (self.client.is_guest() == client.is_guest()
+                || (client.is_guest() && self.connection == ConnectionNumber::default()))
+    }
+}
+
 /// The declared destination of the holder's migration.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Successor {
@@ -225,6 +235,10 @@ impl WriterState {
         self.grant.as_ref().is_some_and(|grant| grant.session == session && grant.group == *group)
     }
 
+    fn find_guest_record(&self, client: &ClientId) -> Option<&ClientRecord> {
+        find_record(self.list_unfenced_records().filter(|record| record.client.is_guest()), client)
+    }
+
     fn has_other_guest_id(&self, name: &GuestName) -> bool {
         self.guest_id.as_ref().is_some_and(|id| *id != name.id)
     }
@@ -235,8 +249,7 @@ impl WriterState {
         let Some(name) = client.get_guest_name() else {
             return is_fenced.then_some(Access::ReadOnly(Refusal::FencedTool));
         };
-        let mut guests = self.list_unfenced_records().filter(|record| record.client.is_guest());
-        let is_admitted = !is_fenced && guests.any(|record| record.client.may_be(client));
+        let is_admitted = !is_fenced && self.find_guest_record(client).is_some();
         match (self.has_other_guest_id(name), is_admitted) {
             (true, true) => Some(Access::ReadOnly(Refusal::Revoked)),
             (true, false) => Some(Access::Refused(Refusal::Revoked)),

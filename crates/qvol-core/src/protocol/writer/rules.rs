@@ -140,16 +140,14 @@ impl WriterChange {
     ) -> Result<(), Refusal> {
         let (state, client) = (&self.state, &new.client);
         let name = client.get_guest_name().ok_or(Refusal::Revoked)?;
-        let own = find_record(state.list_unfenced_records(), client);
+        let own = state.find_guest_record(client);
         let has_other_id = state.has_other_guest_id(name);
-        if has_other_id
-            && find_record(&state.readers, client).is_none_or(|it| !it.client.is_guest())
-        {
+        if has_other_id && !own.is_some_and(|own| state.readers.contains(own)) {
             return Err(Refusal::Revoked);
         } else if state.is_fenced(client) {
             return Err(Refusal::FencedGuest);
         }
-        match own.filter(|own| own.client.is_guest()) {
+        match own {
             _ if new.connection > self.last_number => return Err(Refusal::Superseded),
             Some(own) if own.connection == new.connection => return Ok(()),
             Some(own) if own.connection > new.connection => return Err(Refusal::Superseded),
@@ -175,7 +173,7 @@ impl WriterChange {
             successor.record = Some(new);
             return Ok(());
         }
-        if let Some(holder) = self.state.holders.last().filter(|it| !it.client.may_be(client)) {
+        if let Some(holder) = self.state.holders.last().filter(|it| !it.is_of_client(client)) {
             // The guest restarts at the holder's address, from XML with another suffix.
             let is_restart = client.is_remote()
                 && holder.client.is_guest()
@@ -218,7 +216,7 @@ impl WriterChange {
         }
         let is_granted = state.is_granted(new.session, &group);
         let floor = if is_granted { state.floor } else { self.number_at_last_write };
-        let own = find_record(state.list_unfenced_records(), client).filter(|_| client.is_guest());
+        let own = state.find_guest_record(client).filter(|_| client.is_guest());
         if new.connection <= floor
             || new.connection > self.last_number
             || own.is_some_and(|own| own.connection > new.connection)

@@ -75,7 +75,7 @@ impl CredentialsError {
 /// The contents of a credentials directory at one time.
 #[derive(Debug)]
 struct LoadedCredentials {
-    /// The number of reloads that have loaded a new CA, or a certificate of another CA.
+    /// The number of reloads that have loaded a new CA, or another certificate.
     rotation_count: u64,
     /// The number of reloads that have removed a CA.
     withdrawal_count: u64,
@@ -125,8 +125,7 @@ impl LoadedCredentials {
         })?;
         let rotation_count = previous.map_or(0, |previous| {
             let has_new_root = roots.roots.iter().any(|root| !previous.roots.roots.contains(root));
-            previous.rotation_count
-                + u64::from(has_new_root || previous.leaf.authority != leaf.authority)
+            previous.rotation_count + u64::from(has_new_root || previous.leaf.serial != leaf.serial)
         });
         let withdrawal_count = previous.map_or(0, |previous| {
             let has_kept_all = previous.roots.roots.iter().all(|root| roots.roots.contains(root));

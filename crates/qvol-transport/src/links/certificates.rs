@@ -18,8 +18,8 @@ impl Links {
         self.tunnels.close_untrusted();
     }
 
-    /// Makes a frontend that has loaded a new CA, or a certificate of one, close its connections
-    /// as if they were idle, and dial again: a CA rotation waits until the hosts see that.
+    /// Makes a frontend that has loaded a new CA or certificate close its connections as if they
+    /// were idle, and dial again: a CA rotation and the warning of an expiry go by what the hosts see.
     pub(super) fn expire_connections_before_rotation(&mut self) {
         let rotation_count = self.credentials.get_rotation_count();
         for (_, connection) in &mut self.connections {

@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{Read, Seek, SeekFrom},
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     process::Command,
@@ -19,6 +20,7 @@ use super::{
 
 /// `qemu-img check` has found nothing, or has no check for the format.
 const USABLE_CHECK_CODES: [i32; 2] = [0, 63];
+const SECTOR_BYTES: u64 = 512;
 const VHD_FOOTER_BYTES: usize = 512;
 const VHD_MAGIC: &[u8] = b"conectix";
 const VHD_FIXED_TYPE: u8 = 2;
@@ -74,7 +76,7 @@ pub fn check_tables(
     let mut command = Command::new("qemu-img");
     command.args(["check", "-q", "-f", format]);
     if has_backing_file {
-        let file = json!({ "filename": path.to_str().context("the path is not UTF-8")? });
+        let file = describe_file(path)?;
         command.arg(format!("json:{}", json!({ "file": file, "backing": null })));
     } else {
         command.arg(path);
@@ -82,6 +84,11 @@ pub fn check_tables(
     let result = tools.run_command_with_codes(&mut command, &USABLE_CHECK_CODES, |_| {});
     tools.check_interruption()?;
     result.map(drop).with_context(|| format!("{}; see `qemu-img check`", describe_damage(path)))
+}
+
+/// Returns QEMU's options for the file or block device at `path`.
+fn describe_file(path: &Path) -> anyhow::Result<Value> {
+    Ok(json!({ "filename": path.to_str().context("the path is not UTF-8")? }))
 }
 
 fn get_file_size(path: &Path) -> anyhow::Result<u64> {
@@ -146,7 +153,7 @@ impl Image {
         match &*self.format {
             "raw" => return Ok(()),
             "vpc" => self.check_vhd_footer()?,
-            "qcow2" => self.check_compressed_clusters()?,
+            "qcow2" => self.check_compressed_clusters(tools)?,
             _ => ensure!(
                 has_backing_file || parent_id.is_none_or(|id| id == VMDK_NO_PARENT),
                 self.describe_missing_parent()
@@ -184,15 +191,56 @@ impl Image {
     }
 
     /// `qemu-img map` has no offsets for them, and a truncated one can still decompress.
-    fn check_compressed_clusters(&self) -> anyhow::Result<()> {
+    fn check_compressed_clusters(&self, tools: &Tools) -> anyhow::Result<()> {
         let file = Qcow2File::open(&self.path)?.with_context(|| describe_damage(&self.path))?;
-        let file_bytes = get_file_size(&self.path)?;
-        file.visit_extents(0..file.size_bytes, |_, content| match content {
-            Content::Compressed { file_end } if file_end > file_bytes => {
-                bail!(describe_damage(&self.path))
+        let (file_bytes, mut last_clusters) = (get_file_size(&self.path)?, Vec::new());
+        file.visit_extents(0..file.size_bytes, |range, content| {
+            if let Content::Compressed { file_end } = content
+                && file_end > file_bytes
+            {
+                let is_in_last_sector = file_end - file_bytes < SECTOR_BYTES;
+                let is_plausible = (last_clusters.len() as u64) < SECTOR_BYTES;
+                ensure!(is_in_last_sector && is_plausible, describe_damage(&self.path));
+                last_clusters.push(range);
             }
-            _ => Ok(()),
-        })
+            Ok(())
+        })?;
+        if last_clusters.is_empty() {
+            return Ok(());
+        }
+        let result = self.compare_with_padded_file(tools, file_bytes, &last_clusters);
+        result.with_context(|| describe_damage(&self.path))
+    }
+
+    /// The tables give a compressed cluster's length only in sectors, and a whole file may end within
+    /// one. QEMU reads the rest as zeroes, so the clusters are whole if other padding changes nothing.
+    fn compare_with_padded_file(
+        &self,
+        tools: &Tools,
+        file_bytes: u64,
+        ranges: &[Range<u64>],
+    ) -> anyhow::Result<()> {
+        let overlay = tempfile::NamedTempFile::new()?;
+        let overlay = overlay.path();
+        tools.run_qemu_img(&[&"create", &"-fqcow2", &"-Fraw", &"-b", &self.path, &overlay])?;
+        let padding_bytes = SECTOR_BYTES - file_bytes % SECTOR_BYTES;
+        let write = format!("-cwrite -P 0xff {file_bytes} {padding_bytes}");
+        tools
+            .run_command(Command::new("qemu-io").args(["-fqcow2", &write]).arg(overlay), |_| {})?;
+        let files = [
+            describe_file(&self.path)?,
+            json!({ "driver": "qcow2", "file": describe_file(overlay)? }),
+        ];
+        for Range { start, end } in ranges {
+            let [original, padded] = files.each_ref().map(|file| {
+                let disk = json!({ "driver": "qcow2", "file": file, "backing": null });
+                let part =
+                    json!({ "driver": "raw", "offset": start, "size": end - start, "file": disk });
+                format!("json:{part}")
+            });
+            tools.run_qemu_img(&[&"compare", &original, &padded])?;
+        }
+        Ok(())
     }
 
     /// Returns the files that hold the data, each with the offset in the disk at which its part ends.

@@ -65,6 +65,23 @@ def truncated_last_cluster():
             images.try_import(path)
 
 
+@register_case("zlib", "zstd")
+def compressed_file_without_padding(compression):
+    """Unlike `qemu-img convert`, a backup job ends the file with the last compressed byte."""
+    images = Images()
+    path, options = images.directory / "disk.qcow2", f"-ocompression_type={compression}"
+    run_command("qemu-img", "create", "-fqcow2", options, path, len(images.content))
+    images.content = images.content[: 64 * KIB] * 32
+    source = images.directory / "source.raw"
+    writes = (f"-cwrite -c -s {source} {64 * index}k 64k" for index in range(32))
+    run_command("qemu-io", *writes, path)
+    file_bytes = path.stat().st_size
+    assert file_bytes % 512 > 16
+    check_promise(images.try_import(path) == 0, "the whole file is refused")
+    os.truncate(path, file_bytes - 16)
+    assert images.try_import(path) == INVALID
+
+
 @register_case()
 def truncated_referenced_files():
     images = Images()

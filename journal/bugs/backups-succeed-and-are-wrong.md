@@ -10,12 +10,15 @@ A restore accepted a zeroed table, a zeroed header and a flipped bit. It took 19
 **Fix.** An export has a [checksum of the whole disk](../snapshot-backups.md#checksums). Export and import read a chain with the same code, so an export succeeds only on a chain that restores.
 The base must be the only intact match among the directory's regular files. An export of 011c162 has no checksum: as a base it is compared with its snapshot, and its import checks each file alone, and warns.
 
-**Cost.** An incremental export needs its chain at hand, and reads the base's data. For 256 MiB and a change of 4 MiB, on tmpfs of a busy machine, in three alternating runs:
+**A gap in the first fix.** `qemu-img convert` writes its last tables when it closes the file, and exits with 0 if that fails. The checksum, taken from the file, then certified the loss.
+An independent model-run test found that. A finished file is now checked, and a full one is compared with its snapshot (`failed_export_writes`).
+
+**Cost.** A full export reads its snapshot twice. An incremental export needs its chain at hand, and reads the base's data. For 256 MiB and a change of 4 MiB, on tmpfs of a busy machine, in three alternating runs:
 
 | Milliseconds | 011c162 | With checksums |
 |---|---|---|
-| Full export | 570 to 872 | 679 to 988 |
-| Incremental export | 162 to 177 | 263 to 307 |
-| Import | 1,312 to 2,043 | 1,363 to 1,706 |
+| Full export | 540 to 580 | 1,339 to 1,713 |
+| Incremental export | 137 to 167 | 280 to 310 |
+| Import | 1,195 to 1,656 | 1,472 to 1,600 |
 
 **Tests.** The cases of `exact_backups`. `longest_chain` restores 2,000 files.

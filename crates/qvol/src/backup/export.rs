@@ -4,7 +4,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::ErrorKind,
-    path::Path,
+    path::{Path, PathBuf},
     process::Command,
 };
 
@@ -15,6 +15,7 @@ use tempfile::NamedTempFile;
 
 use super::{
     chain::{Chain, MAX_FILE_COUNT},
+    image::check_tables,
     labels::{Labels, PARTIAL_SUFFIX, is_partial_path},
     qcow2::Qcow2File,
     tools::Tools,
@@ -88,7 +89,9 @@ impl Export<'_> {
             &size_bytes.to_string(),
         ])?;
         let open_partial = || Qcow2File::open(file.path())?.context("qemu-img wrote no qcow2 file");
-        let checksum = if let Some((base, mut base_export)) = self.base.zip(base_export) {
+        let (checksum, backing_name) = if let Some((base, mut base_export)) =
+            self.base.zip(base_export)
+        {
             self.copy_changes(&tools, base, &mut base_export.chain, partial_path)?;
             // QEMU takes the text before a colon for a protocol, unless it has a slash.
             let has_colon = base_export.name.as_encoded_bytes().contains(&b':');
@@ -102,19 +105,24 @@ impl Export<'_> {
                 &backing_name,
                 &partial_path,
             ])?;
-            base_export.chain.update_checksum(base_export.checksum, &open_partial()?)?
+            let checksum =
+                base_export.chain.update_checksum(base_export.checksum, &open_partial()?)?;
+            (checksum, Some(backing_name))
         } else {
             let (objects, source) = self.build_source_name(self.snapshot);
             let mut arguments: Vec<&dyn AsRef<_>> = vec![&"-Oqcow2", &source, &partial_path];
             arguments.splice(..0, objects.iter().map(|object| object as _));
             tools.convert_image(&arguments, size_bytes)?;
-            Chain::open_unlabelled(&tools, open_partial()?).read_disk(|_, _| Ok(()))?
+            (Chain::open_unlabelled(&tools, open_partial()?).read_disk(|_, _| Ok(()))?, None)
         };
-        for name in (Labels { checksum: Some(checksum), ..labels }).list_bitmap_names() {
+        let labels = Labels { checksum: Some(checksum), ..labels };
+        for name in labels.list_bitmap_names() {
             let options = ["bitmap", "-fqcow2", "--add", "-g1G", "--disable", partial_path, &name];
             tools.run_command(Command::new("qemu-img").args(options), |_| {})?;
         }
         file.as_file().sync_all()?;
+        (self.check_written_file(&tools, &open_partial()?, labels, backing_name))
+            .context("the written file fails its verification")?;
         tools.check_interruption()?;
         persist_file(file, &path)?;
         Ok(File::open(directory)?.sync_all()?)
@@ -184,14 +192,43 @@ impl Export<'_> {
         let mut chain = Chain::open(tools, file, false)?;
         let checksum = chain.read_disk(|_, _| Ok(()))?;
         if chain.labels.checksum.is_none() {
-            let (objects, source) = self.build_source_name(snapshot);
-            let mut command = Command::new("qemu-img");
-            command.args(["compare", "-fqcow2"]).args(objects).arg(&path).arg(source);
             let context = || format!("{} has no checksum, and fails a comparison", path.display());
-            tools.run_command(&mut command, |_| {}).with_context(context)?;
+            self.compare_with_snapshot(tools, &path, snapshot).with_context(context)?;
             ensure!(chain.get_size() == snapshot.size_bytes, context());
         }
         Ok(VerifiedExport { name: path.file_name().unwrap_or_default().into(), chain, checksum })
+    }
+
+    fn compare_with_snapshot(
+        &self,
+        tools: &Tools,
+        path: &Path,
+        snapshot: &SnapshotReport,
+    ) -> anyhow::Result<()> {
+        let (objects, source) = self.build_source_name(snapshot);
+        let mut command = Command::new("qemu-img");
+        command.args(["compare", "-fqcow2"]).args(objects).arg(path).arg(source);
+        tools.run_command(&mut command, |_| {}).map(drop)
+    }
+
+    /// `qemu-img` writes tables and labels when it closes a file, and exits with 0 even if that fails.
+    /// The data of an incremental export needs no comparison, because `qemu-io` flushes it.
+    fn check_written_file(
+        &self,
+        tools: &Tools,
+        file: &Qcow2File,
+        labels: Labels,
+        backing_name: Option<PathBuf>,
+    ) -> anyhow::Result<()> {
+        ensure!(
+            Labels::parse(file)? == Some(labels) && file.backing_name == backing_name,
+            "its header is incomplete"
+        );
+        check_tables(tools, &file.path, "qcow2", backing_name.is_some())?;
+        match backing_name {
+            Some(_) => Ok(()),
+            None => self.compare_with_snapshot(tools, &file.path, self.snapshot),
+        }
     }
 
     fn build_source_options(&self, snapshot: &SnapshotReport) -> (Vec<String>, serde_json::Value) {

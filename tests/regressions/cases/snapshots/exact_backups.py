@@ -196,7 +196,7 @@ def released_exports(version):
     check_promise(all(it.returncode == INVALID for it in results), f"{results=}")
 
 
-@register_case()
+@register_case(timeout=400)
 def trims_in_largest_volume():
     """Above 4 TiB, an export has subclusters."""
     cluster, directory = DevCluster(3), create_directory()
@@ -208,7 +208,7 @@ def trims_in_largest_volume():
         client.complete_requests((TRIM, it * GIB, GIB) for it in range(4400, 4499))
         client.complete_requests([(TRIM, offset + BLOCK_SIZE, 2 * BLOCK_SIZE)])
         cluster.run_cli("snapshot create disk b")
-    cluster.run_cli(f"snapshot export disk/a {directory}/a")
+    cluster.run_cli(f"snapshot export disk/a {directory}/a", timeout=200)
     cluster.run_cli(f"snapshot export disk/b {directory}/b --from a")
     sizes = [(directory / name).stat().st_size for name in "ab"]
     check_promise(sizes[1] < sizes[0] + MIB, f"the files have {sizes=}")

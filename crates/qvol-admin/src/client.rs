@@ -155,6 +155,10 @@ impl Client {
 
     /// Returns the export name of the next guest.
     pub fn hand_over_volume(&self, selector: &VolumeSelector) -> ApiResult<GuestExport> {
+        // This is the command of an outage, in which the first node may reach other hosts but not the volume's.
+        if self.get_version(selector).is_ok_and(|read| read.version.is_none()) {
+            self.preferred_index.fetch_add(1, Ordering::Relaxed);
+        }
         self.block_on(writer_commands::hand_over_volume(self, selector))
     }
 

@@ -94,6 +94,11 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Whether it can change more of a map than any write.
+    pub(crate) fn is_large_discard(&self) -> bool {
+        matches!(self, Self::Zero { block_count, .. } if *block_count > MAX_ENTRY_BLOCKS)
+    }
+
     pub fn get_blocks(&self) -> Range<u64> {
         let (first_block, block_count) = match self {
             Self::Write { first_block, data } => (*first_block, data.get_block_count()),

@@ -413,6 +413,11 @@ pub trait Storage {
     fn accepts_discard(&mut self, _replica: ReplicaId, _blocks: Range<u64>) -> Option<bool> {
         Some(true)
     }
+    /// Returns how many more discards of over [`crate::MAX_ENTRY_BLOCKS`] the replica should get
+    /// until it is asked again, or `None` for any number. It may refuse those far beyond that as busy.
+    fn get_discard_credit(&self, _replica: ReplicaId) -> Option<u32> {
+        None
+    }
 
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query);
 

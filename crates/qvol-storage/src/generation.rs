@@ -10,6 +10,8 @@ use crate::wal::Wal;
 const QUIET_TIMEOUT: Duration = Duration::from_secs(3);
 /// A generation is closed at this age if writing it back matters for free space.
 const URGENT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A generation is closed at this age if guests wait for its checkpoint.
+const AWAITED_TIMEOUT: Duration = Duration::from_millis(50);
 /// Each attempt at a failed checkpoint repeats its whole write-back.
 pub const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A start gives up after this many attempts. That exceeds those after which a replica is damaged.
@@ -80,6 +82,11 @@ impl OpenGeneration {
     pub fn must_close_before(&self, wal: &Wal, record_bytes: usize) -> bool {
         let weight = wal.appended_weight - self.start_weight;
         weight > 0 && weight + 2 * record_bytes as u64 > 2 * get_max_weight(wal)
+    }
+
+    /// Whether it should be closed if guests wait for its checkpoint.
+    pub fn is_due_if_awaited(&self, now: Duration) -> bool {
+        self.change_times.is_some_and(|(first_time, _)| now >= first_time + AWAITED_TIMEOUT)
     }
 
     /// Whether it should be closed although it is not full.

@@ -285,6 +285,9 @@ pub struct ReplicaReport {
     /// The config's last release of dead ranges, once the replica is durably complete through them
     /// and has durably purged them. Otherwise 0.
     pub purged_sequence: u64,
+    /// See [`crate::Storage::get_discard_credit`]. It lasts until the next report.
+    #[serde(default)]
+    pub discard_credit: Option<u32>,
 }
 
 impl ReplicaReport {

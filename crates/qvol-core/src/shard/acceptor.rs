@@ -608,6 +608,7 @@ impl Replica {
                 || disk.storage.get_import_progress(self.id).is_some(),
             lacks_image: self.lacks_image(disk),
             purged_sequence: self.get_purged_sequence(disk),
+            discard_credit: disk.storage.get_discard_credit(self.id),
         }
     }
 

@@ -305,6 +305,10 @@ impl Storage for ObservedStorage {
         self.backend.accepts_discard(replica, blocks)
     }
 
+    fn get_discard_credit(&self, replica: ReplicaId) -> Option<u32> {
+        self.backend.get_discard_credit(replica)
+    }
+
     fn start_query(&mut self, token: u64, replica: ReplicaId, query: Query) {
         self.backend.start_query(token, replica, query);
     }

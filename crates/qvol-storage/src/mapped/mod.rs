@@ -9,6 +9,7 @@ mod allocator;
 mod archive;
 mod check;
 mod checkpoint;
+mod discard_backlog;
 mod engine;
 pub(crate) mod extensions;
 mod fragments;

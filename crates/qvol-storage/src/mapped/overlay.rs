@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 
 use super::{
+    map::delta::is_large_discard,
     run::{Address, Content, Run, merge_runs_with, push_run},
     run_index::RunIndex,
 };
@@ -18,6 +19,8 @@ const ZONE_BLOCKS: u64 = 256;
 pub struct Overlay {
     runs: RunIndex,
     data_block_count: u64,
+    /// Includes those that later changes have replaced.
+    large_discard_count: usize,
     /// Blocks whose data is only in memory, and is to overwrite the placed data that it has replaced.
     /// That keeps a large write contiguous when its guest changes a part soon afterwards.
     overwriting_blocks: RangeSet<u64>,
@@ -42,7 +45,11 @@ impl Overlay {
         }
         let payload = match change.content {
             ChangeContent::Data(payload) => payload,
-            ChangeContent::Zero { .. } => return self.insert(Run::new_zero(blocks, version)),
+            ChangeContent::Zero { .. } => {
+                let run = Run::new_zero(blocks, version);
+                self.large_discard_count += usize::from(is_large_discard(&run));
+                return self.insert(run);
+            }
             ChangeContent::Corrupt { .. } => {
                 return self.insert(Run { blocks, version, content: Content::Corrupt });
             }
@@ -148,6 +155,10 @@ impl Overlay {
 
     pub fn get_run_count(&self) -> usize {
         self.runs.get_run_count()
+    }
+
+    pub fn get_large_discard_count(&self) -> usize {
+        self.large_discard_count
     }
 
     pub fn get_data_block_count(&self) -> u64 {

@@ -250,7 +250,23 @@ impl Replica {
             || (self.tree_layers.has_pending_work() && self.damage.is_none())
     }
 
-    pub fn is_flat_through(&self, generation: Generation) -> bool {
+    /// Counts the large discards that are deferred, or that the coming write-backs may defer.
+    pub fn count_pending_discards(&self) -> usize {
+        let overlays = self.overlays.iter().filter(|_| !self.layers.is_flat());
+        self.tree_layers.deferred_discards.len()
+            + overlays.map(|it| it.overlay.get_large_discard_count()).sum::<usize>()
+    }
+
+    /// Whether the write-back of `generation` may have a purge or large discards to do in slices.
+    pub fn needs_slice(&self, generation: Generation) -> bool {
+        let has_discards = |overlay: &Overlay| overlay.get_large_discard_count() > 0;
+        self.tree_layers.has_pending_work()
+            || self.list_layer_changes(generation).next().is_some()
+            || (!self.tree_layers.is_flat()
+                && self.list_overlays_through(generation).any(has_discards))
+    }
+
+    fn is_flat_through(&self, generation: Generation) -> bool {
         self.tree_layers.is_flat() && self.list_layer_changes(generation).next().is_none()
     }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     allocator::{Allocator, group::StoredPage},
     archive::Archive,
+    discard_backlog::has_discard_backlog,
     extensions::Extensions,
     fragments::Fragments,
     leaks::LeakCollector,
@@ -89,6 +90,8 @@ pub struct Store {
     pub has_layer_work: bool,
     /// Of all replicas.
     pub deferred_discard_count: usize,
+    /// Writes or discards wait for the next checkpoint, or soon will.
+    pub is_checkpoint_awaited: bool,
 }
 
 pub fn describe_lost_page(subtree: &Subtree) -> String {
@@ -138,6 +141,7 @@ impl Store {
         self.has_layer_work = replicas().any(Replica::has_layer_work);
         self.deferred_discard_count =
             replicas().map(|it| it.get_tree_layers().deferred_discards.len()).sum();
+        self.is_checkpoint_awaited = replicas().any(|it| has_discard_backlog(self, it));
     }
 
     pub fn update_page_reserve(&mut self) {

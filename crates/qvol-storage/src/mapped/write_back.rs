@@ -65,11 +65,11 @@ impl WriteBack {
         let failed_count = failed_addresses.iter().map(|it| it.end - it.start).sum();
         let can_move = store.space.can_spare(&store.allocator, failed_count);
         let (mut waiting_replicas, mut remaining_count) = (Vec::new(), 0);
-        let mut layered_count = 0;
+        let mut slice_count = 0;
         for replica in store.list_trees().filter(|replica| replica.needs_write_back(generation)) {
             waiting_replicas.push(replica.root.replica);
             remaining_count += replica.count_changes(generation);
-            layered_count += usize::from(!replica.is_flat_through(generation));
+            slice_count += usize::from(replica.needs_slice(generation));
         }
         let can_append = is_burst && store.space.can_append(&store.allocator);
         let replicas = store.state.replicas.iter().take_while(|_| can_append);
@@ -80,7 +80,7 @@ impl WriteBack {
             generation,
             waiting_replicas,
             updates: VecDeque::new(),
-            slice_page_count: (page_count / layered_count.max(1)).max(1),
+            slice_page_count: (page_count / slice_count.max(1)).max(1),
             remaining_count,
             garbage_page_count: 0,
             base_counts: None,

@@ -256,20 +256,44 @@ fn release_is_purged_although_a_snapshot_is_deleted_in_every_generation() {
 #[test]
 fn deferred_discards_are_bounded_and_all_are_applied() {
     let (mut harness, cut) = create_overwritten_snapshot();
-    let list_ranges = || (1..2000).map(|index| BLOCK_COUNT + index * 100).map(|it| it..it + 80);
+    // They are longer, so they do not go first.
+    let list_ranges =
+        || (1..2000).map(|it| it * 3 * BLOCK_COUNT).map(|it| it..it + 2 * BLOCK_COUNT);
+    harness.write(SECOND, 0..1, 1);
+    harness.set_layers(SECOND, Layers::new([1], RangeSet::new(), RangeSet::new()));
+    let mut other_discard = Some(build_zero(0..1000));
     let mut has_waited = false;
     for blocks in list_ranges().flat_map(|blocks| [0..BLOCK_COUNT, blocks]) {
         while let Err(error) = harness.apply(FIRST, build_zero(blocks.clone())) {
             assert_eq!(error, StorageError::Busy);
             has_waited = true;
+            other_discard.take().into_iter().for_each(|it| harness.apply(SECOND, it).unwrap());
             harness.write(FIRST, 0..1, 3);
         }
     }
     assert!(has_waited);
     harness.checkpoint();
-    let differences = list_differences(&mut harness, FIRST, BLOCK_COUNT..1 << 20, cut, LIVE_CUT);
+    let differences = list_differences(&mut harness, FIRST, BLOCK_COUNT..1 << 26, cut, LIVE_CUT);
     assert!(differences.into_iter().eq(list_ranges().map(|blocks| (blocks, true))));
     assert_content(&mut harness, 1..BLOCK_COUNT, LIVE_CUT, None);
+    assert_clean(&mut harness);
+}
+
+#[test]
+fn long_discard_does_not_exhaust_the_credit_of_its_replica() {
+    let (mut harness, cut) = create_overwritten_snapshot();
+    let list_ranges = || (1..1000).map(|index| BLOCK_COUNT + index * 100).map(|it| it..it + 80);
+    for blocks in list_ranges() {
+        let start_time = harness.now;
+        harness.run_until(|harness| harness.get_discard_credit(FIRST) > Some(1));
+        assert!(harness.now < start_time + Duration::from_millis(250));
+        apply_all(&mut harness, FIRST, [0..BLOCK_COUNT, blocks].map(build_zero));
+    }
+    harness.checkpoint();
+    let differences = list_differences(&mut harness, FIRST, BLOCK_COUNT..1 << 20, cut, LIVE_CUT);
+    assert!(differences.into_iter().eq(list_ranges().map(|blocks| (blocks, true))));
+    assert_content(&mut harness, 0..BLOCK_COUNT, LIVE_CUT, None);
+    assert_content(&mut harness, 0..BLOCK_COUNT, cut, Some(1));
     assert_clean(&mut harness);
 }
 

@@ -206,6 +206,10 @@ impl Writes {
                 context.counters.stale_requests_rejected += 1;
             } else if !is_valid_write(config, &write) {
                 self.finish_write(number, Err(IoError::OutOfRange));
+            } else if matches!(&write, Write::Blocks(operation) if operation.is_large_discard())
+                && !replication.get_group().has_discard_credit(context)
+            {
+                waiting.push((number, write));
             } else {
                 let size_bytes = config.size_bytes;
                 let verdict = self.space_checks.check_write(

@@ -47,6 +47,8 @@ pub struct LayerUpdate {
     tree: TreeLayers,
     purge: Slice,
     discards: Slice,
+    /// It defers the discards of more blocks than this, even while it has pages left.
+    max_discard_blocks: u64,
     /// The runs that it has regrouped since [`Self::take_run_count`].
     run_count: usize,
 }
@@ -56,7 +58,23 @@ impl LayerUpdate {
     pub fn new(tree: TreeLayers, page_count: usize) -> Self {
         let [purge, discards] =
             [(); 2].map(|()| Slice { remaining_page_count: page_count, end_block: None });
-        Self { tree, purge, discards, run_count: 0 }
+        // A slice starts at the lowest block. One long discard there would keep a backlog from
+        // shrinking, and with it the guest's next discards waiting, so the shorter half goes first.
+        let ranges = tree.deferred_discards.iter().map(|(blocks, _)| blocks);
+        let mut lengths = Vec::from_iter(ranges.map(|blocks| blocks.end - blocks.start));
+        let max_discard_blocks = match lengths.len() {
+            count if count > page_count => *lengths.select_nth_unstable(count / 2).1,
+            _ => u64::MAX,
+        };
+        Self { tree, purge, discards, max_discard_blocks, run_count: 0 }
+    }
+
+    /// Returns the length above which the discards of the blocks that follow are deferred.
+    fn get_deferral_length(&self) -> u64 {
+        match self.discards.end_block {
+            Some(_) => MAX_ENTRY_BLOCKS,
+            None => self.max_discard_blocks.max(MAX_ENTRY_BLOCKS),
+        }
     }
 
     pub fn get_tree(&self) -> &TreeLayers {
@@ -75,8 +93,14 @@ impl LayerUpdate {
             _ => tree.finish_purge(),
         }
         let blocks = self.discards.end_block.unwrap_or(MAX_BLOCK_COUNT)..MAX_BLOCK_COUNT;
-        let runs = overlays.iter().flat_map(|overlay| overlay.list_runs(&blocks));
-        let discards = runs.filter(|run| is_large_discard(run)).map(|run| run.slice(&blocks));
+        let first_block = if self.max_discard_blocks < u64::MAX { 0 } else { blocks.start };
+        let runs = overlays.iter().flat_map(|it| it.list_runs(&(first_block..MAX_BLOCK_COUNT)));
+        let discards = runs.filter(|run| is_large_discard(run)).filter_map(|run| {
+            match run.get_block_count() > self.max_discard_blocks {
+                true => Some(run.clone()),
+                false => (run.blocks.end > blocks.start).then(|| run.slice(&blocks)),
+            }
+        });
         let groups = group_by_layer(discards, &tree.layers, |_, _| {});
         tree.deferred_discards =
             groups.into_values().flatten().map(|run| (run.blocks, run.version)).collect();
@@ -98,10 +122,9 @@ impl<'a> Delta<'a> {
         &self,
         blocks: Range<u64>,
     ) -> impl Iterator<Item = impl Iterator<Item = &'a Run> + use<'a>> + use<'a> {
-        let defers = self.layered.as_ref().is_some_and(|it| it.discards.end_block.is_some());
-        self.overlays.iter().map(move |overlay| {
-            overlay.list_runs(&blocks).filter(move |run| !(defers && is_large_discard(run)))
-        })
+        let length = self.layered.as_ref().map_or(u64::MAX, |it| it.get_deferral_length());
+        let is_due = move |run: &&Run| run.get_block_count() <= length || !is_large_discard(run);
+        self.overlays.iter().map(move |overlay| overlay.list_runs(&blocks).filter(is_due))
     }
 
     /// Returns the change in `blocks` that starts first.

@@ -143,6 +143,14 @@ impl Group {
             && !self.has_quorum(|follower| !follower.is_full() && follower.is_reachable(context))
     }
 
+    /// Whether each member that gets entries has credit for a large discard. Every report grants some,
+    /// so a member can only slow the discards.
+    pub fn has_discard_credit(&self, context: &Context) -> bool {
+        self.followers.iter().all(|it| {
+            it.window.has_discard_credit() || !it.is_following() || !it.is_responsive(context)
+        })
+    }
+
     /// Checks [`Self::is_quorum`] against the config itself. Successive commits mostly have the same
     /// `set`, and then need no search.
     pub(super) fn verify_quorum(&mut self, set: FollowerSet) -> bool {

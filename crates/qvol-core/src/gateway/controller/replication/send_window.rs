@@ -26,6 +26,8 @@ struct SentEntry {
 #[derive(Clone, Debug, Hash)]
 pub(super) struct SendWindow {
     credit: Credit,
+    /// What is left of [`ReplicaReport::discard_credit`].
+    discard_credit: Option<u32>,
     in_flight: SequenceMap<SentEntry>,
     in_flight_bytes: usize,
     buffer: SequenceMap<Entry>,
@@ -50,6 +52,7 @@ impl Default for SendWindow {
         Self {
             // For recovered entries, which follow the config without waiting for its answer.
             credit: Credit { bytes: MAX_UNCOMMITTED_BYTES as u32, ..Credit::default() },
+            discard_credit: None,
             in_flight: SequenceMap::default(),
             in_flight_bytes: 0,
             buffer: SequenceMap::default(),
@@ -69,6 +72,10 @@ impl SendWindow {
     /// Whether a new entry would be sent at once.
     pub fn has_credit(&self) -> bool {
         self.buffer.is_empty() && self.can_send()
+    }
+
+    pub fn has_discard_credit(&self) -> bool {
+        self.discard_credit != Some(0)
     }
 
     fn can_send(&self) -> bool {
@@ -144,6 +151,9 @@ impl SendWindow {
 
     /// Returns `entry` if it is to be sent now, as a repetition or within the credit, or buffers it.
     pub fn push_entry(&mut self, entry: Entry, now: Duration) -> Option<Entry> {
+        if entry.operation.is_large_discard() {
+            self.discard_credit = self.discard_credit.map(|count| count.saturating_sub(1));
+        }
         if self.has_credit() || self.in_flight.contains_key(entry.index) {
             return Some(self.record_sent(entry, now));
         }
@@ -193,7 +203,7 @@ impl SendWindow {
     }
 
     pub fn record_report(&mut self, report: &ReplicaReport, now: Duration) {
-        self.credit = report.credit;
+        (self.credit, self.discard_credit) = (report.credit, report.discard_credit);
         let is_queued =
             self.get_first_in_flight().is_some_and(|(index, _)| report.has_queued(index));
         if is_queued {

@@ -220,7 +220,7 @@ pub enum StorageEvent {
 pub struct DiskSpace {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
-    /// The disk is full with fewer free bytes.
+    /// The disk is full with fewer free bytes, or with more while many replicas write.
     #[serde(default)]
     pub reserve_bytes: u64,
     /// Only the reserve is left. Controllers stop filling holes; entries that they still send,
@@ -330,6 +330,11 @@ pub trait Storage {
     fn get_capacity(&self, _priority: Priority) -> u64 {
         u64::MAX
     }
+    /// Returns each replica's share of the space for entries. If no replica has more in flight than
+    /// that and one entry, the reserve of a full disk holds them all.
+    fn get_max_credit_bytes(&self) -> u64 {
+        u64::MAX
+    }
     /// Starts writing a large payload to unused space, ahead of the mutation that names it, so that
     /// the mutations after that one do not wait for the payload. This is no mutation, and it may be
     /// repeated or left unused. The payload is identified by the address of its bytes. Consecutive
@@ -341,8 +346,8 @@ pub trait Storage {
     }
     /// Puts `entry` in the tail, replacing any entry at its index, which may be below the commit index.
     fn append_entry(&mut self, replica: ReplicaId, entry: Entry) -> Result<(), StorageError>;
-    /// As [`Self::append_entry`], even if the disk counts as full: a takeover serves no read and no
-    /// discard until its recovered entries, a few MiB at most, are on a quorum.
+    /// As [`Self::append_entry`], with all space that the disk can spare: a takeover serves no read and
+    /// no discard until its recovered entries, a few MiB at most, are on a quorum.
     fn append_recovered_entry(
         &mut self,
         replica: ReplicaId,
@@ -404,7 +409,7 @@ pub trait Storage {
     fn get_allocated_bytes(&self, replica: ReplicaId) -> u64;
     fn get_space(&self) -> DiskSpace;
     /// Whether a full disk keeps taking writes to blocks that hold data in the live layer. False if their write-back
-    /// or their checkpoint could lack space.
+    /// could lack space.
     fn accepts_overwrites(&self) -> bool {
         true
     }

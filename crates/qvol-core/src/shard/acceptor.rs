@@ -496,7 +496,12 @@ impl Replica {
         ) {
             return None;
         }
+        let is_full = entry.operation.get_payload_bytes() > 0 && disk.storage.get_space().is_full;
         if !self.holds_entry(disk, &entry) {
+            if is_full {
+                // The room for an entry depends on whether it is committed, or is the next to be.
+                disk.storage.commit_entries(self.id, commit_index);
+            }
             // A refusal would only cost a takeover, which recovers the entry.
             let is_needed_discard = is_space_short && entry.operation.get_payload_bytes() == 0;
             let is_unchecked = snapshots.is_unchecked_entry(epoch, index);
@@ -524,7 +529,8 @@ impl Replica {
             Some(indexes) if indexes.end == index => indexes.end += 1,
             _ => self.unacknowledged.push(index..index + 1),
         }
-        None
+        // Ahead of the acknowledgement, whose credit the controller would use for more new data.
+        (is_full && !is_space_short).then(|| ReplicaReply::Report(self.build_report(context, disk)))
     }
 
     fn handle_lease(

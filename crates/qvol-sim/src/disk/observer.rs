@@ -215,6 +215,10 @@ impl Storage for ObservedStorage {
         self.backend.get_capacity(priority)
     }
 
+    fn get_max_credit_bytes(&self) -> u64 {
+        self.backend.get_max_credit_bytes()
+    }
+
     fn stage_data(&mut self, replica: ReplicaId, first_block: u64, data: &BlockData) -> bool {
         self.backend.stage_data(replica, first_block, data)
     }

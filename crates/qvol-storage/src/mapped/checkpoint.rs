@@ -406,7 +406,8 @@ impl Checkpointer {
                 store.space.finish_recording();
                 store.state.replicas.values_mut().for_each(Replica::publish_purged_versions);
                 store.update_layer_work();
-                store.leaks.record_checkpoint(self.closed[0].generation);
+                store.space.has_unrecorded_sweep =
+                    store.leaks.record_checkpoint(self.closed[0].generation);
                 mem::swap(&mut store.tail_addresses, &mut running.tail_addresses);
                 running.pending_frees.holds.append(&mut running.tail_addresses);
                 for addresses in self.closed[0].reservations.addresses.iter() {

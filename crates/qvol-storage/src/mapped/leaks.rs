@@ -18,7 +18,6 @@ use super::{
         leaf::Leaf,
         page::{PageId, find_pointer},
     },
-    placer::Placer,
     query::Queries,
     run::Address,
     store::Store,
@@ -123,9 +122,9 @@ impl Pass {
         }
     }
 
-    /// Frees the unmarked blocks of the first group, which is loaded. `placer` holds them until a
-    /// checkpoint has stored that, or else a start would find the WAL's payloads in used blocks.
-    fn sweep_group(&mut self, store: &mut Store, placer: &mut Placer) {
+    /// Frees the unmarked blocks of the first group, which is loaded. The write-back may use them at
+    /// once, because its checkpoint stores the sweep, and it may have no other blocks.
+    fn sweep_group(&mut self, store: &mut Store) {
         let group = self.groups.next().expect("a group is left");
         let marks = self.marks.remove(&group);
         for (index, number) in (group * GROUP_REGIONS..(group + 1) * GROUP_REGIONS).enumerate() {
@@ -136,7 +135,7 @@ impl Pass {
                 (Bitmap::from_range(0..REGION_BLOCKS).subtract(leaked), number * REGION_BLOCKS);
             for gap in std::iter::successors(kept.find_gap(0), |last| kept.find_gap(last.end)) {
                 store.allocator.set_used(base + gap.start..base + gap.end, false);
-                placer.reserve_addresses(base + gap.start..base + gap.end);
+                store.allocator.release(base + gap.start..base + gap.end);
             }
         }
     }
@@ -147,7 +146,7 @@ pub struct LeakCollector {
     pass: Option<Pass>,
     /// The estimate of the leaked blocks when the collection started.
     initial_leaked_count: u64,
-    /// The last generation whose checkpoint releases swept blocks, until that is done.
+    /// The last generation whose checkpoint stores swept groups, until that is done.
     releasing_generation: Option<Generation>,
 }
 
@@ -159,11 +158,13 @@ impl LeakCollector {
         }
     }
 
-    pub fn record_checkpoint(&mut self, generation: Generation) {
+    /// Returns whether a sweep waits for a later checkpoint.
+    pub fn record_checkpoint(&mut self, generation: Generation) -> bool {
         self.releasing_generation.take_if(|releasing| *releasing <= generation);
+        self.releasing_generation.is_some()
     }
 
-    /// Whether the open generation holds swept blocks.
+    /// Whether a sweep waits for the checkpoint of the open generation.
     pub fn needs_checkpoint(&self, open_generation: Generation) -> bool {
         self.releasing_generation == Some(open_generation)
     }
@@ -183,7 +184,7 @@ fn is_due(store: &Store) -> bool {
 
 /// Works for a bounded time. Returns whether more work is ready, which waits for no request. No
 /// checkpoint may be storing groups.
-pub fn collect_leaks(store: &mut Store, queries: &mut Queries, placer: &mut Placer) -> bool {
+pub fn collect_leaks(store: &mut Store, queries: &mut Queries) -> bool {
     store.inventory.leaked_block_count += store.allocator.take_leaked_count();
     if store.leaks.pass.is_none() && is_due(store) {
         let block_count = store.inventory.leaked_block_count;
@@ -198,7 +199,7 @@ pub fn collect_leaks(store: &mut Store, queries: &mut Queries, placer: &mut Plac
             pass.mark_trees(store, queries, cursor);
             pass.missing_page.is_none()
         }
-        None => sweep_groups(&mut pass, store, placer),
+        None => sweep_groups(&mut pass, store),
     };
     if !pass.groups.is_empty() {
         store.leaks.pass = Some(pass);
@@ -212,7 +213,7 @@ pub fn collect_leaks(store: &mut Store, queries: &mut Queries, placer: &mut Plac
 }
 
 /// Returns whether it did a whole step. The garbage is not marked, so it has to be freed first.
-fn sweep_groups(pass: &mut Pass, store: &mut Store, placer: &mut Placer) -> bool {
+fn sweep_groups(pass: &mut Pass, store: &mut Store) -> bool {
     for _ in 0..STEP_COUNT {
         let Store { space, allocator, requests, inventory, .. } = store;
         if pass.groups.is_empty()
@@ -222,10 +223,11 @@ fn sweep_groups(pass: &mut Pass, store: &mut Store, placer: &mut Placer) -> bool
             return false;
         }
         store.leaks.releasing_generation = Some(store.state.generation);
+        store.space.has_unrecorded_sweep = true;
         if store.allocator.get_dirty_group_count() >= MAX_SWEPT_GROUP_COUNT {
             return false;
         }
-        pass.sweep_group(store, placer);
+        pass.sweep_group(store);
     }
     true
 }

@@ -33,6 +33,7 @@ mod transaction;
 mod tree_layers;
 mod view;
 mod write_back;
+mod writers;
 
 #[cfg(feature = "simulation")]
 pub use self::{check::BlockLocations, map::page::MAGIC as MAP_PAGE_MAGIC};

@@ -25,6 +25,7 @@ use super::{
     space::{Space, locate_regions},
     store::{Store, StoredLayout, describe_lost_page},
     tails::read_spilled_payloads,
+    writers::Writers,
 };
 use crate::{
     Buffer, DATA_FILE_BLOCKS, Disk, DiskError, EngineOptions, FileId, OpenError,
@@ -147,6 +148,7 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
     store.allocator.extend_groups(region_count.div_ceil(GROUP_REGIONS));
     load_groups(disk, &mut store, placed_addresses)?;
     let holds = restore_holds(&mut store);
+    store.space.writers = Writers::new(store.state.replicas.len());
     store.update_page_reserve();
     store.update_layer_work();
     let defective_ranges = keeps_wal.then_some(defective_ranges);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use qvol_core::{ReplicaId, VolumeId};
+use qvol_core::{MAX_ENTRY_BLOCKS, ReplicaId, VolumeId};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -145,6 +145,8 @@ impl Store {
     }
 
     pub fn update_page_reserve(&mut self) {
-        self.space.size_page_reserve(self.inventory.page_count, self.state.replicas.len());
+        let replicas = self.state.replicas.values();
+        let counts = replicas.map(|it| it.root.pointer.data_block_count.min(MAX_ENTRY_BLOCKS));
+        self.space.size_reserves(self.inventory.page_count, counts.len() as u64, counts.sum());
     }
 }

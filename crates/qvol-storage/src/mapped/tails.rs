@@ -126,7 +126,7 @@ pub fn check_tail_room(store: &Store, block_count: u64) -> Result<(), StorageErr
     let Store { space, allocator, state, .. } = store;
     let has_room = |tail_count| {
         let excess_count = space.count_excess_blocks(tail_count + block_count);
-        let free_count = space.get_free_block_count(allocator);
+        let free_count = space.get_spillable_count(allocator);
         excess_count == 0
             || free_count >= excess_count + block_count
             || (free_count >= block_count

@@ -46,6 +46,21 @@ fn start_without_the_free_space_reads_no_map_and_the_space_returns_later() {
 }
 
 #[test]
+fn write_back_without_a_free_block_uses_those_that_the_collection_frees() {
+    let mut harness = create_with_large_map();
+    write_blocks(&mut harness, SECOND, 0..100, 2);
+    let mut harness = harness.restart(|disk| {
+        disk.corrupt_byte(FileId::Space, 0);
+        disk.corrupt_byte(FileId::Space, 4096);
+        disk.set_capacity(0);
+    });
+    harness.run_for(Duration::from_secs(30));
+    assert!(harness.get_backlog_bytes() == 0 && !harness.is_reclaiming());
+    harness.assert_data(SECOND, 0..64, 2);
+    assert_clean(&mut harness);
+}
+
+#[test]
 fn collection_beside_writes_discards_deletions_and_crashes_frees_exactly_the_leaks() {
     let original = create_with_large_map();
     let (disk, options) = (original.engine.into_disk(), original.options);

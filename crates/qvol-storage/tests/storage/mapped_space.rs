@@ -113,6 +113,29 @@ pub fn fill_disk(harness: &mut Harness) -> u64 {
 }
 
 #[test]
+fn recovered_entries_leave_the_write_back_its_space() {
+    let mut harness = create_harness(MIB);
+    harness.get_disk_mut().set_capacity(48 * MIB);
+    harness.run_for(Duration::from_secs(3));
+    fill_disk(&mut harness);
+    let mut append_recovered = |index| {
+        let entry = build_entry(index, build_write(index * 4..(index + 1) * 4, 2));
+        let result = harness.append_recovered_entry(SECOND, entry);
+        harness.commit_entries(SECOND, index);
+        harness.sync();
+        harness.run_for(Duration::from_millis(100));
+        result
+    };
+    let count = (1..200).take_while(|index| append_recovered(*index).is_ok()).count();
+    assert!((8..199).contains(&count), "{count} entries were accepted");
+    harness.delete_replica(FIRST);
+    harness.checkpoint();
+    assert!(harness.get_space().free_bytes > 32 * MIB);
+    harness.assert_data(SECOND, 4..36, 2);
+    assert_clean(&mut harness);
+}
+
+#[test]
 fn large_writes_are_written_once_and_reuse_the_space_that_they_free() {
     let mut harness = create_harness(16 * MIB);
     let (_, written_bytes) = measure_io(&mut harness, |harness| {

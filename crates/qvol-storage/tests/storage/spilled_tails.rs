@@ -133,7 +133,6 @@ fn disk_without_space_refuses_only_the_overwrite_that_no_checkpoint_could_store(
     let tail =
         Vec::from_iter((0..64).map_while(|it| append_write(&mut harness, FIRST, it * 64).ok()));
     assert!((3..64).contains(&tail.len()), "{} entries were accepted", tail.len());
-    assert!(!harness.accepts_overwrites());
     harness.checkpoint();
     let mut harness = harness.restart(|_| {});
     assert!(harness.get_tail(FIRST) == tail);
@@ -141,4 +140,30 @@ fn disk_without_space_refuses_only_the_overwrite_that_no_checkpoint_could_store(
     assert!(harness.accepts_overwrites());
     append_write(&mut harness, FIRST, 0).unwrap();
     harness.checkpoint();
+}
+
+#[test]
+fn each_replica_has_room_for_its_next_overwrite_after_another_program_fills_the_file_system() {
+    let mut harness = create_logging_harness(2 * MIB);
+    harness.get_disk_mut().set_capacity(400 * MIB);
+    harness.run_for(Duration::from_secs(3));
+    let replicas = Vec::from_iter((1..46).map(ReplicaId));
+    for &replica in &replicas {
+        harness.create_replica(replica).unwrap();
+        harness.run_until(Harness::has_credit);
+        harness.write(replica, 0..64, 0);
+    }
+    harness.checkpoint();
+    harness.get_disk_mut().set_capacity(0);
+    harness.run_for(Duration::from_secs(3));
+    for &replica in &replicas {
+        assert!(harness.accepts_overwrites());
+        append_write(&mut harness, replica, 0).unwrap();
+    }
+    for seed in 0..2 {
+        harness.write(FIRST, 0..1, seed);
+        harness.checkpoint();
+    }
+    let harness = harness.restart(|_| {});
+    assert!(replicas[1..].iter().all(|replica| harness.get_tail(*replica).len() == 1));
 }

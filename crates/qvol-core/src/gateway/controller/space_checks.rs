@@ -160,7 +160,7 @@ impl Check {
             SpaceVerdict::Admit => self.check_discard(context, replication, write.get_blocks()),
             // That member may lack the space for the holes' many versions, which an entry replaces by one.
             SpaceVerdict::Redundant if has_stale_full_member && !units.is_empty() => {
-                let verdict = poll_full_members(context, group, |context, follower| {
+                let verdict = poll_full_members(context, replication, |context, follower| {
                     self.poll_discard(context, group, follower, units.clone())
                 });
                 match verdict {
@@ -183,7 +183,7 @@ impl Check {
         if replication.get_log().has_write_to(&blocks) {
             return SpaceVerdict::Wait;
         }
-        poll_full_members(context, replication.get_group(), |context, follower| {
+        poll_full_members(context, replication, |context, follower| {
             if has_all_live_blocks(context, replication.get_group(), follower) {
                 return Some(true);
             }
@@ -202,12 +202,13 @@ impl Check {
             return SpaceVerdict::Wait;
         };
         let group = replication.get_group();
-        let verdict = poll_full_members(context, group, |context, follower| {
-            match has_all_live_blocks(context, group, follower) {
+        let verdict =
+            poll_full_members(context, replication, |context, follower| match has_all_live_blocks(
+                context, group, follower,
+            ) {
                 true => Some(true),
                 false => self.poll_discard(context, group, follower, blocks.clone()),
-            }
-        });
+            });
         if verdict == SpaceVerdict::Admit { SpaceVerdict::admit_part(blocks) } else { verdict }
     }
 
@@ -285,7 +286,7 @@ impl Check {
         replication: &Replication,
         write: &Write,
     ) -> SpaceVerdict {
-        poll_full_members(context, replication.get_group(), |context, follower| {
+        poll_full_members(context, replication, |context, follower| {
             let (member, blocks) = (follower.get_member(), write.get_blocks());
             match follower.get_report().is_some_and(|report| report.accepts_overwrites) {
                 true => self.poll_member(context, replication, member, blocks, Allocation::Data),
@@ -306,19 +307,22 @@ fn has_all_live_blocks(context: &Context, group: &Group, follower: &Follower) ->
 /// Decides whether a quorum has space for a write. `poll` returns the answer of a reachable full member.
 fn poll_full_members(
     context: &mut Context,
-    group: &Group,
+    replication: &Replication,
     mut poll: impl FnMut(&mut Context, &Follower) -> Option<bool>,
 ) -> SpaceVerdict {
-    if !group.is_space_short(context) {
+    let group = replication.get_group();
+    // The entries that a silent member holds up go to a full one, and would use up its reserve.
+    let is_keeping_up = |it: &Follower| it.is_keeping_up(replication.get_log().get_commit_index());
+    if group.has_quorum(|it| !it.is_full() && it.is_reachable(context) && is_keeping_up(it)) {
         return SpaceVerdict::Admit;
     }
-    let mut results = BTreeMap::new();
+    let (mut results, is_short) = (BTreeMap::new(), group.is_space_short(context));
     for follower in group.get_followers() {
         let is_reachable = follower.is_reachable(context);
         let result = if is_reachable && follower.is_full() {
             poll(context, follower)
         } else {
-            Some(is_reachable)
+            (!is_reachable || is_short || is_keeping_up(follower)).then_some(is_reachable)
         };
         results.insert(follower.get_member(), result);
     }
@@ -368,6 +372,13 @@ impl SpaceChecks {
         };
         if verdict == SpaceVerdict::Refuse
             && context.get_elapsed(*self.blocked_since.get_or_insert(context.now)) < SPACE_TIMEOUT
+        {
+            verdict = SpaceVerdict::Wait;
+        }
+        let uncommitted_bytes = replication.get_log().get_bytes();
+        if verdict == SpaceVerdict::Admit
+            && !write.is_zeroing()
+            && group.find_full_voter_credit().is_some_and(|bytes| uncommitted_bytes > bytes)
         {
             verdict = SpaceVerdict::Wait;
         }

@@ -118,6 +118,8 @@ pub(crate) struct WriteQueue {
     queue_times: FxHashMap<Flow, Duration>,
     credit_pool: CreditPool,
     replica_count: usize,
+    /// See [`Storage::get_max_credit_bytes`].
+    max_credit_bytes: Option<u64>,
     /// When the storage last had no capacity.
     saturated_at: Option<Duration>,
     service_time: Duration,
@@ -252,6 +254,7 @@ impl WriteQueue {
     /// Asks for a sync of the work that was returned since the last call.
     pub fn request_sync(&mut self, storage: &mut impl Storage, now: Duration) {
         storage.set_priority(Priority::default());
+        self.max_credit_bytes = Some(storage.get_max_credit_bytes());
         if storage.get_capacity(Priority::Bulk) == 0 {
             self.saturated_at = Some(now);
         }
@@ -309,13 +312,10 @@ impl WriteQueue {
         let (used_bytes, queue_time) =
             (self.queue.get_usage(flow).bytes, self.queue_times.get(&flow));
         let is_writing = used_bytes > 0 || queue_time.is_some();
+        let bytes =
+            self.credit_pool.grant_credit(replica, self.replica_count, used_bytes, is_writing);
         Credit {
-            bytes: self.credit_pool.grant_credit(
-                replica,
-                self.replica_count,
-                used_bytes,
-                is_writing,
-            ) as u32,
+            bytes: (bytes as u64).min(self.max_credit_bytes.unwrap_or(u64::MAX)) as u32,
             queue_time: queue_time.copied().unwrap_or_default(),
             service_time: self.service_time,
             total_service_time: self.queue.get_service_time(),

@@ -289,6 +289,11 @@ impl Follower {
         self.window.get_first_index().is_some_and(|index| index <= commit_index)
     }
 
+    /// Whether the member gets entries, and has acknowledged those through `commit_index`.
+    pub fn is_keeping_up(&self, commit_index: LogIndex) -> bool {
+        self.is_following() && !self.is_behind(commit_index)
+    }
+
     pub(super) fn record_ack(&mut self, indexes: Range<LogIndex>, now: Duration) {
         if !indexes.is_empty() {
             self.window.record_ack(indexes.clone(), now);

@@ -143,6 +143,15 @@ impl Group {
             && !self.has_quorum(|follower| !follower.is_full() && follower.is_reachable(context))
     }
 
+    /// Returns the lowest credit of a full voter. It may get no entry now, and all at a takeover.
+    pub fn find_full_voter_credit(&self) -> Option<usize> {
+        let is_full_voter = |it: &&Follower| {
+            it.is_full() && !it.is_lost() && self.config.has_voter(it.get_member().replica)
+        };
+        let voters = self.followers.iter().filter(is_full_voter);
+        voters.map(|it| it.window.get_credit().bytes as usize).min()
+    }
+
     /// Whether each member that gets entries has credit for a large discard. Every report grants some,
     /// so a member can only slow the discards.
     pub fn has_discard_credit(&self, context: &Context) -> bool {

@@ -46,6 +46,11 @@ impl Log {
         operations.any(|operation| is_overlapping(&operation.get_blocks(), blocks))
     }
 
+    /// Returns the size of the uncommitted entries.
+    pub fn get_bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub(super) fn has_room(&self) -> bool {
         self.bytes < MAX_UNCOMMITTED_BYTES
     }

@@ -1,7 +1,9 @@
 """The writer rules do not take a client for its own rival, and free the role of a dead one."""
 
+import contextlib
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cases.clients.ordinary_clients import try_open
 from harness.cluster import is_listening
@@ -18,7 +20,7 @@ from harness.guests import (
     start_guest,
     try_handshake,
 )
-from harness.nbd_client import NbdClient
+from harness.nbd_client import HandshakeRefused, NbdClient
 from harness.processes import run_command, start_process, start_thread
 from harness.qemu import Qemu, is_successful
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
@@ -144,3 +146,21 @@ def reload_closes_tagged_tls_tool():
     run_command(cluster.program, "reload", "--force", cluster.nodes["node1"].pid)
     outcome = cluster.try_write_block("node2")
     check_promise(outcome == "done", f"the next writer has {outcome=}")
+
+
+@register_case()
+def simultaneous_starts_at_one_address():
+    """One starts through each node."""
+    cluster = DevCluster()
+    cluster.create_volume()
+    export = cluster.read_json("volume handover disk --node node1")["guest_export"]
+
+    def try_start(node):
+        with contextlib.suppress(HandshakeRefused):
+            return NbdClient(cluster.get_tcp_address(node), export)
+
+    for _ in range(5):
+        with ThreadPoolExecutor() as pool:
+            guests = list(filter(None, pool.map(try_start, cluster.nodes)))
+        check_promise(len(guests) == 1, f"{len(guests)} starts were admitted")
+        guests[0].disconnect()

@@ -143,6 +143,12 @@ impl Sessions {
         report.clients.iter().find(|connected| record.is_of_client(&connected.client))
     }
 
+    /// Whether the live session of `record` has yet to report the end of that connection's handshake.
+    pub fn is_admitting(&self, now: Duration, record: &ClientRecord) -> bool {
+        let report = self.get_report(record.session).filter(|_| self.is_live(now, record.session));
+        report.is_some_and(|it| it.admissions.iter().any(|it| it.number == record.connection))
+    }
+
     pub fn has_remote(&self, context: &Context) -> bool {
         self.list_open().any(|id| id.frontend != context.id)
     }

@@ -394,7 +394,10 @@ fn apply_requests<'a>(
     // Frontends may not have found a new controller yet.
     let is_connected = |record: &ClientRecord| match sessions.find_live_client(context.now, record)
     {
-        Some(connected) => connected.last_connection >= Some(record.connection),
+        Some(connected) => {
+            connected.last_connection >= Some(record.connection)
+                || sessions.is_admitting(context.now, record)
+        }
         None => {
             record.session.frontend != session.frontend
                 && !sessions.contains(record.session)

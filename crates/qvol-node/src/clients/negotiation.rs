@@ -197,12 +197,17 @@ impl Negotiation {
         let is_remote = matches!(self.peer, Peer::Address(_));
         self.allows_multi_connection =
             policy.is_read_only || export.snapshot.is_some() || export.has_shared_group(is_remote);
-        // A client that cannot write must not take a guest's role. A query only asks for the size or
-        // the contexts.
-        if policy.is_read_only || self.handshake.is_query() {
+        // A query only asks for the size or the contexts, and must not take a guest's role.
+        if self.handshake.is_query() {
             export = ExportName { snapshot: export.snapshot, ..export.volume.into() };
         }
-        Ok(Target::new(&self.peer, export))
+        let mut target = Target::new(&self.peer, export);
+        // Nor must a guest that cannot write. As a tool with an ID, it stays recorded as a reader while
+        // it has not reconnected. It keeps its process, whose exit ends that record.
+        if let Some(name) = target.client.get_guest_name().filter(|_| policy.is_read_only) {
+            target.client.name = ClientName::Proxied(name.id.clone());
+        }
+        Ok(target)
     }
 
     /// Call this once the reply to NBD_OPT_STARTTLS is sent.

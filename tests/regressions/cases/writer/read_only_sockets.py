@@ -1,5 +1,7 @@
 """A client of `qvol attach --read-only` cannot write, so it keeps no writer out."""
 
+import time
+
 from harness.dev_cluster import DevCluster
 from harness.qemu import Qemu
 from harness.verdicts import check_promise, register_case
@@ -26,3 +28,24 @@ def readers_have_guest_names():
     with cluster.connect_client("node1", export):
         cluster.run_cli(f"volume migrate disk --from {export} --node node2")
         check_write_beside_reader("node2", f"{export}+1")
+
+
+@register_case()
+def delete_beside_idle_guest():
+    """The guest does not reconnect to the restarted frontend, and blocks a delete until it exits."""
+    cluster = DevCluster(3)
+    cluster.create_volume()
+    path, frontend = cluster.start_frontend("backup", "--read-only")
+    arguments = cluster.get_qemu_arguments(f"--socket {path}")
+    arguments[1] += ",read-only=on"
+    guest = Qemu(arguments)
+    guest.complete_io("aio_read 0 4k")
+    frontend.terminate()
+    frontend.wait()
+    cluster.start_frontend("backup", "--read-only")
+    # The controller checks the recorded readers meanwhile.
+    time.sleep(3)
+    result = cluster.try_cli("volume delete disk")
+    check_promise(result.returncode == 5, f"the delete gave {result.text!r}")
+    guest.kill_process()
+    cluster.retry_cli("volume delete disk")

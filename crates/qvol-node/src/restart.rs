@@ -19,12 +19,12 @@ use crate::{
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A disk that takes longer to close counts as hung.
 const DISK_TIMEOUT: Duration = Duration::from_secs(5);
-/// Starts again whenever a piece of the oldest request ends.
+/// Starts again whenever a piece ends on the oldest request's connection.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a connection's full queue at the lowest rate limit.
 const MAX_DRAIN_TIME: Duration = Duration::from_secs(30);
 /// A connection with an older request, as under a rate limit, is drained before the others pause.
-const SLOW_REQUEST_AGE: Duration = Duration::from_millis(25);
+pub(crate) const SLOW_REQUEST_AGE: Duration = Duration::from_millis(25);
 /// The longest time for which all connections wait for the requests of one.
 const PAUSE_TIMEOUT: Duration = Duration::from_millis(40);
 const CHECK_INTERVAL: Duration = Duration::from_millis(2);
@@ -137,7 +137,7 @@ impl Restart {
 
     pub fn cancel(mut self, error: RestartError, gateway: &mut Gateway, clients: &mut Clients) {
         gateway.cancel_restart(self.token);
-        clients.pause_connections(self.progress_at, |_, _| false);
+        clients.resume_connections();
         self.finish_step(Err(error));
     }
 

@@ -44,7 +44,7 @@ impl Gateway {
         self.frontend.has_orphaned_writes()
     }
 
-    /// Returns when the oldest requests were submitted, and how many of their pieces are unanswered.
+    /// Returns when the oldest request was submitted, and how many pieces of its connection are unanswered.
     pub fn find_oldest_pieces(&self) -> Option<(Duration, usize)> {
         self.frontend.find_oldest_pieces()
     }

@@ -111,6 +111,8 @@ pub struct Requests {
     pub departure: Departure,
     /// A planned restart waits for the pending requests, so no other starts.
     pub pause: Option<Pause>,
+    /// It has drained a backlog for a planned restart, and must build no other: one request runs at a time.
+    pub is_serial: bool,
     /// Those of the next writes in the input, if a task has computed their checksums.
     pub payloads: VecDeque<BlockData>,
     pub last_write_bytes: usize,
@@ -147,6 +149,7 @@ impl Requests {
             wait: Wait::Input,
             departure: Departure::None,
             pause: None,
+            is_serial: false,
             payloads: VecDeque::new(),
             last_write_bytes: 0,
             pending: Slab::new(),
@@ -169,7 +172,8 @@ impl Requests {
     }
 
     fn has_room(&self) -> bool {
-        self.pause.is_none() && self.pending.len() < MAX_PENDING_COUNT
+        self.pause.is_none()
+            && self.pending.len() < if self.is_serial { 1 } else { MAX_PENDING_COUNT }
     }
 
     /// Whether a write is pending, or waits in `input`.

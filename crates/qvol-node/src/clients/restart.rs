@@ -16,6 +16,7 @@ use super::{
     requests::{Departure, Pause, Requests},
     stream::{PeerState, Stream},
 };
+use crate::restart::SLOW_REQUEST_AGE;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SavedClients {
@@ -53,6 +54,7 @@ impl Clients {
                 let mut pause = requests.pause.unwrap_or(Pause { started_at: now, busy_at: now });
                 if !requests.is_idle() {
                     pause.busy_at = now;
+                    requests.is_serial |= now > pause.started_at + SLOW_REQUEST_AGE;
                 }
                 let previous = requests.pause.map(|_| pause);
                 requests.pause =
@@ -61,6 +63,15 @@ impl Clients {
             }
         }
         are_idle
+    }
+
+    /// Undoes [`Self::pause_connections`].
+    pub fn resume_connections(&mut self) {
+        for (_, connection) in &mut self.connections {
+            if let Phase::Serving(requests) = &mut connection.phase {
+                (requests.pause, requests.is_serial) = (None, false);
+            }
+        }
     }
 
     /// Returns the start time of the oldest pending request.

@@ -1,6 +1,7 @@
 """A planned restart holds no guest for long, and keeps its connections or is refused."""
 
 import fcntl
+import itertools
 import os
 import socket
 import threading
@@ -60,6 +61,41 @@ def one_large_request():
     client = cluster.connect_at_controller()
     cluster.run_cli("volume set disk --bandwidth 1MiB")
     client.send_request(WRITE, 0, b"x" * 6 * MIB)
+    result = run_reload(cluster, cluster.nodes["node1"].pid)
+    check_promise(result == "restarted", f"the reload gave {result!r}")
+
+
+@register_case()
+def two_writes_to_one_block():
+    """The second waits for the first, and then behind the 150 writes that followed it."""
+    cluster = DevCluster(3)
+    cluster.create_volume()
+    guest = cluster.connect_at_controller()
+    cluster.run_cli("volume set disk --iops 50")
+    for index in [*range(50), 49, *range(51, 201)]:
+        guest.send_request(WRITE, index * BLOCK_SIZE, b"x" * BLOCK_SIZE)
+        time.sleep(0.002)
+    result = run_reload(cluster, cluster.nodes["node1"].pid)
+    check_promise(result == "restarted", f"the reload gave {result!r}")
+
+
+@register_case()
+def different_queue_depths():
+    """Each guest keeps its queue full. At 50 IOPS, the longest drains in 5 s."""
+    cluster = DevCluster(3)
+
+    def write_forever(guest, depth):
+        for index in itertools.count():
+            if index >= depth:
+                guest.receive_reply()
+            guest.send_request(WRITE, index % 4096 * BLOCK_SIZE, b"x" * BLOCK_SIZE)
+
+    for depth in (1, 2, 4, 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256):
+        cluster.create_volume(f"disk{depth}")
+        guest = cluster.connect_at_controller(export=f"disk{depth}")
+        cluster.run_cli(f"volume set disk{depth} --iops 50")
+        start_thread(write_forever, guest, depth)
+    time.sleep(3)
     result = run_reload(cluster, cluster.nodes["node1"].pid)
     check_promise(result == "restarted", f"the reload gave {result!r}")
 

@@ -460,11 +460,12 @@ impl RequestQueue {
         self.writes.iter().any(|(_, sent)| !self.requests.contains_key(sent.piece.request))
     }
 
-    /// Returns when the oldest requests were submitted, and how many of their pieces are unanswered.
+    /// Returns when the oldest request was submitted, and how many pieces of its connection are
+    /// unanswered. Later ones count, because a write that has waited for its blocks starts behind them.
     pub fn find_oldest_pieces(&self) -> Option<(Duration, usize)> {
-        let oldest_at = self.get_oldest_submission()?;
-        let oldest = self.requests.iter().take_while(|(_, it)| it.submitted_at == oldest_at);
-        Some((oldest_at, oldest.map(|(_, request)| request.unanswered_count).sum()))
+        let (_, oldest) = self.requests.get_first()?;
+        let requests = self.requests.iter().filter(|(_, it)| it.connection == oldest.connection);
+        Some((oldest.submitted_at, requests.map(|(_, request)| request.unanswered_count).sum()))
     }
 
     pub fn get_oldest_submission(&self) -> Option<Duration> {

@@ -28,7 +28,8 @@ pub fn list_counted_snapshots(volume: &VolumeReport) -> impl Iterator<Item = &Sn
 }
 
 impl Service {
-    /// Includes the creates and resizes that wait in the store, if that answers.
+    /// Includes the creates and resizes that wait in the store, and its sizes of the volumes whose hosts
+    /// are all silent, if it answers.
     pub async fn read_provisioning(&self, tenant: TenantId) -> ApiResult<Provisioning> {
         // The intents first, so that one which finishes meanwhile is in the survey.
         let intents = match self.query_store(Operation::ListIntents).await {
@@ -36,12 +37,25 @@ impl Service {
             _ => Vec::new(),
         };
         let (mut sizes, mut snapshot_sizes) = (BTreeMap::new(), BTreeMap::new());
+        let mut silent_volumes = Vec::new();
         for volume in self.cluster.survey_visible(Scope(Some(tenant))).await?.list_volumes() {
             for snapshot in list_counted_snapshots(&volume.report) {
                 let names = (snapshot.volume.clone(), snapshot.name.clone());
                 *snapshot_sizes.entry(names).or_default() += snapshot.size_bytes;
             }
+            if volume.config.is_none() {
+                silent_volumes.push((volume.report.name.clone(), volume.location.volume));
+            }
             *sizes.entry(volume.report.name).or_default() += volume.report.size_bytes;
+        }
+        for (name, id) in silent_volumes {
+            match self.query_store(Operation::GetRecord(name.clone())).await {
+                Some(OperationReply::Record(Some(record))) if record.volume == id => {
+                    *sizes.entry(name).or_default() += record.size_bytes;
+                }
+                Some(_) => {}
+                None => break,
+            }
         }
         for intent in intents {
             if intent.tenant == Some(tenant) || sizes.contains_key(&intent.name) {

@@ -48,7 +48,7 @@ def invited_host_is_removed_again():
     cluster.add_machine("replacement", "node4")
     cluster.write_config()
     cluster.join_host("node4")
-    cluster.run_cli("host remove node4", via="node1")
+    cluster.retry_cli("host remove node4", via="node1")
     cluster.start_nodes("replacement", wait=False)
     path = cluster.nodes["replacement"].nbd_socket
     require_condition(lambda: is_listening(path), 20, path)

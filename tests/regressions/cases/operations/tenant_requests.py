@@ -67,3 +67,16 @@ def caller_name_in_json_log():
         lambda: cluster.search_logs("disk/handover"), 10, "the line"
     )
     check_promise("alice" in str(json.loads(lines[0])), lines[0])
+
+
+@register_case()
+def quota_counts_a_volume_whose_hosts_are_down():
+    cluster = DevCluster(6)
+    cluster.run_cli("tenant create red --quota 12MiB")
+    hosts = ("node4", "node5", "node6")
+    cluster.create_volume(nodes=hosts, size="8MiB", options="--tenant red")
+    cluster.kill_nodes(*hosts)
+    result = cluster.try_cli(
+        "volume create second --size 8MiB --tenant red", via="node1"
+    )
+    check_promise("exceed its quota" in result.text, result.text)

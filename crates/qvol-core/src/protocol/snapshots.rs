@@ -123,6 +123,12 @@ impl SnapshotState {
             || self.dead_ranges != self.released_ranges
     }
 
+    /// Whether no revert has hidden a version since the state `sequence` of this epoch. A read from
+    /// then is still right: no other change affects it, and the storage refuses a cut that is gone.
+    pub(crate) fn has_no_revert_since(&self, sequence: u64) -> bool {
+        self.release_sequence <= sequence && self.dead_ranges == self.released_ranges
+    }
+
     /// Whether the controller has a deletion or a revert to finish.
     pub(crate) fn has_pending_work(&self) -> bool {
         !self.dead_ranges.is_empty() || self.needs_release()

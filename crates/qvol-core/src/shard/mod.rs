@@ -386,7 +386,10 @@ impl<S: Storage> ReplicaSet<S> {
                         bytes,
                     );
                 }
-                let snapshot_sequence = replica.find_result_sequence(snapshots);
+                let snapshot_sequence = match scan_bytes {
+                    Some(_) => replica.find_result_sequence(snapshots),
+                    None => replica.find_read_sequence(address.epoch, snapshots),
+                };
                 let reply =
                     ReplicaReply::QueryResult { token, is_complete, result, snapshot_sequence };
                 context.send(node, Message::FromReplica(address, reply));

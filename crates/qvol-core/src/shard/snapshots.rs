@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{acceptor::Replica, context::Context, disk::Disk};
 use crate::{
-    LogIndex, Message, ReplicaReply, SnapshotUsage, Storage,
+    Epoch, LogIndex, Message, ReplicaReply, SnapshotUsage, Storage,
     protocol::snapshots::SnapshotStateVersion,
     timing::{SNAPSHOT_USAGE_INTERVAL, SNAPSHOT_USAGE_REPEAT_INTERVAL},
 };
@@ -30,6 +30,14 @@ impl Replica {
     /// Returns the sequence of a result whose query began at `start`, unless the layers have changed since.
     pub fn find_result_sequence(&self, start: SnapshotStateVersion) -> Option<u64> {
         (start == self.get_snapshot_state_version()).then(|| self.get_snapshot_sequence())
+    }
+
+    /// As [`Self::find_result_sequence`], for a read of the controller of `epoch`, which only a revert outdates.
+    pub fn find_read_sequence(&self, epoch: Epoch, start: SnapshotStateVersion) -> Option<u64> {
+        let sequence = start.map_or(0, |(_, sequence)| sequence);
+        let config = self.record.config.as_ref().filter(|config| config.version.epoch == epoch);
+        let is_valid = config.is_some_and(|config| config.snapshots.has_no_revert_since(sequence));
+        is_valid.then_some(sequence).or_else(|| self.find_result_sequence(start))
     }
 
     /// Must follow each saved config, before any entry is committed under it.

@@ -47,7 +47,7 @@ pub(super) struct Read {
     pub commit_index: LogIndex,
     /// A quorum of this config held every write through `commit_index` before any member was asked.
     pub config: Arc<VolumeConfig>,
-    /// That of the proposed config. A reply counts only under the same one.
+    /// That of the proposed config. A reply counts only if no revert has followed.
     pub snapshot_sequence: u64,
     pub asked: SmallVec<[Member; 1]>,
     pub started_at: Duration,
@@ -107,14 +107,12 @@ impl Read {
     /// Whether the replies count under `config` too. Most configs differ only in their clients.
     pub fn is_valid_under(&self, config: &VolumeConfig) -> bool {
         let old = &self.config;
-        (&old.voters, &old.next_voters, &old.learners, &old.retained, &old.snapshots)
-            == (
-                &config.voters,
-                &config.next_voters,
-                &config.learners,
-                &config.retained,
-                &config.snapshots,
-            )
+        let snapshots = &config.snapshots;
+        (&old.voters, &old.next_voters, &old.learners, &old.retained)
+            == (&config.voters, &config.next_voters, &config.learners, &config.retained)
+            && (old.snapshots == *snapshots
+                || (snapshots.has_no_revert_since(self.snapshot_sequence)
+                    && self.query.has_valid_cuts(&snapshots.build_layers())))
     }
 
     pub fn has_reply(&self, member: Member) -> bool {

@@ -32,6 +32,9 @@ const REPLICAS_PER_HOLDER: usize = 32;
 /// Beyond so many, new clones wait for them.
 const MAX_REPLICAS_PER_HOLDER: usize = 128;
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Together they outlast the 2 s after which a publication asks each host for its copies again.
+const HOLDER_RECHECK_COUNT: usize = 6;
+const HOLDER_RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long further sampled hosts have to answer, once enough holders have.
 const SAMPLE_GRACE: Duration = Duration::from_millis(20);
 const NEAR_HOST_TIMEOUT: Duration = Duration::from_millis(500);
@@ -311,12 +314,17 @@ async fn clone_snapshot(
         outcomes =
             service.create_volumes(request, scope, tenant, Some((image.into(), sample))).await?;
     }
-    // The publication's view of the holders is seconds old. If one has failed since, another host takes its place.
+    // The publication's view of the holders is seconds old. If one has failed since, another disk takes its place.
     if !outcomes.is_empty() && outcomes.iter().all(CreateOutcome::lacks_holders) {
-        let (holder_count, holders) = (count_holders(&progress), progress.holders);
-        progress = service.prepare_image(&source, &nodes, clone_count, holder_count + 1).await?;
-        if progress.image.is_none() || progress.holders.iter().any(|it| !holders.contains(it)) {
-            (progress.image, outcomes) = (None, Vec::new());
+        let (holder_count, holders) = (count_holders(&progress), progress.holders.clone());
+        for _ in 0..HOLDER_RECHECK_COUNT {
+            progress =
+                service.prepare_image(&source, &nodes, clone_count, holder_count + 1).await?;
+            if progress.image.is_none() || progress.holders.iter().any(|it| !holders.contains(it)) {
+                (progress.image, outcomes) = (None, Vec::new());
+                break;
+            }
+            tokio::time::sleep(HOLDER_RECHECK_INTERVAL).await;
         }
     }
     let publication = service.describe_publication(&source, &progress).await?;

@@ -292,3 +292,18 @@ def concurrent_clones_need_neither_parent_nor_all_hosts():
     with ThreadPoolExecutor(4) as executor:
         results = list(executor.map(clone_and_read, list(cluster.nodes)[3:]))
     check_promise(all(results), f"the clones equal the image: {results}")
+
+
+@register_case()
+def right_after_the_drain_of_a_holders_disk():
+    """No other host could take a copy, and the publication's view of the holders is outdated."""
+    cluster = DevCluster(3, options="--disks 2")
+    cluster.create_volume(size="16MiB")
+    cluster.fill_volume("node1", 4)
+    cluster.run_cli("snapshot create disk golden")
+    cluster.run_cli("volume clone disk/golden first")
+    cluster.run_cli("host resync-limits --max-rate 1MiB")
+    replica = cluster.show_volume("first")["replicas"][0]
+    cluster.run_cli(f"disk drain {replica['node']} {replica['slot']} --no-wait")
+    result = cluster.try_cli("volume clone disk/golden second")
+    check_promise(result.returncode == 0, result.text)

@@ -223,7 +223,7 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
         {
             (
                 ProblemKind::DataCorrupt,
-                "reads of its unwritten blocks fail",
+                "reads of its unwritten blocks may fail",
                 "start a host that had the image; see `qvol image list`".into(),
             )
         }

@@ -314,7 +314,13 @@ async fn find_empty_disk(service: &Service, path: &DiskPath) -> ApiResult<Option
     let reason = match (disk.replica_count, unlocated) {
         _ if is_last => "is its last one; add another first, or remove the host".to_owned(),
         (0, Some(volume)) => format!("may hold a replica of {volume}"),
-        (0, _) => return Ok(Some(disk)),
+        (0, _) => match survey.find_image_dependent(&volumes, node, Some(*slot)) {
+            Some(volume) => format!(
+                "may have the last copy of the image of {volume}; wait until `qvol image list` \
+                 shows another whole copy, or delete that clone"
+            ),
+            None => return Ok(Some(disk)),
+        },
         (count, _) => format!("holds {count} replicas; run `qvol disk drain {name} {slot}` first"),
     };
     Err(ApiError::refused(format!("disk {slot} of {name} {reason}")))

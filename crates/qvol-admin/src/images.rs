@@ -12,8 +12,8 @@ use axum::{
 };
 use qvol_core::{
     Call, CallError, HostCall, IMPORT_MARKER, ImageCall, ImageId, ImageOrigin, ImageStatus, NodeId,
-    PublishProgress, PublishRequest, REPLICA_COUNT, Reply, SnapshotId, SnapshotSelector, VolumeId,
-    VolumeSelector,
+    PublishProgress, PublishRequest, REPLICA_COUNT, ReplicaStatus, Reply, ShardState, SnapshotId,
+    SnapshotSelector, VolumeId, VolumeSelector,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -27,6 +27,7 @@ use crate::{
     snapshot_commands::require_majority,
     snapshots::{SelectedSnapshot, SnapshotParameter},
     survey::Survey,
+    surveyed_volume::SurveyedVolume,
     *,
 };
 
@@ -154,6 +155,49 @@ impl Survey {
             let disks = status.disks.iter();
             disks.flat_map(|(slot, disk)| disk.images.iter().map(|copy| (*node, slot.0, copy)))
         })
+    }
+
+    /// Whether `replica` is no clone's, or `node` has a whole copy of its image.
+    pub(crate) fn has_image_of(&self, node: NodeId, replica: &ReplicaStatus) -> bool {
+        let Some(config) = &replica.config else { return false };
+        let slot =
+            config.get_members().find(|it| it.replica == replica.replica).map(|it| it.slot.0);
+        config.image.as_ref().is_none_or(|image| {
+            self.list_image_copies().any(|(holder, own_slot, copy)| {
+                holder == node && slot.is_none_or(|it| it == own_slot) && copy.is_copy_of(image)
+            })
+        })
+    }
+
+    /// Returns a clone whose image no disk has whole, except perhaps the disk `slot` of `node`, or any
+    /// of its disks. That disk need not have a replica of the clone. The survey must cover all hosts.
+    pub(crate) fn find_image_dependent<'a>(
+        &self,
+        volumes: &'a [SurveyedVolume],
+        node: NodeId,
+        slot: Option<u8>,
+    ) -> Option<&'a str> {
+        let is_selected = |holder, own_slot| holder == node && slot.is_none_or(|it| it == own_slot);
+        let is_silent = self.answers.get(&node).is_none_or(|host| {
+            let mut shards = host.shards.iter().filter(|(own, _)| is_selected(node, own.0));
+            shards.any(|(_, state)| *state != ShardState::Running)
+        });
+        let (mut selected_images, mut other_copies) = (BTreeSet::new(), BTreeSet::new());
+        for (holder, own_slot, copy) in self.list_image_copies() {
+            let id = copy.origin.get_id();
+            match is_selected(holder, own_slot) {
+                true => _ = selected_images.insert(id),
+                false => other_copies.extend(copy.content.map(|content| (id, content.hash))),
+            }
+        }
+        let is_dependent = |volume: &&SurveyedVolume| {
+            volume.config.as_ref().and_then(|it| it.image.as_ref()).is_some_and(|image| {
+                let id = image.get_id();
+                (is_silent || selected_images.contains(&id))
+                    && !other_copies.contains(&(id, image.content.hash))
+            })
+        };
+        volumes.iter().find(is_dependent).map(|volume| volume.report.name.as_str())
     }
 }
 

@@ -137,8 +137,9 @@ impl Service {
         let refuse =
             |cause| ApiError::refused(format!("cannot recover {}: {cause}", selector.name));
         let mut copies = survey.list_copies(id);
-        copies.sort_by_key(|(_, copy)| {
-            std::cmp::Reverse((copy.complete_index, copy.version.last_index, is_intact(copy)))
+        copies.sort_by_key(|(node, copy)| {
+            let indexes = (copy.complete_index, copy.version.last_index);
+            std::cmp::Reverse((indexes, is_intact(copy), survey.has_image_of(*node, copy)))
         });
         if let Some(from) = from {
             let is_replica = |copy: &ReplicaStatus| copy.replica.to_string() == from;

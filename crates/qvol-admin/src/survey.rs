@@ -324,6 +324,19 @@ impl Survey {
         let disk = self.answers.get(&member.node).and_then(|it| it.disks.get(&member.slot));
         let lacks_image = (config.image.as_ref().zip(disk).filter(|_| has_answered))
             .is_some_and(|(image, disk)| !disk.images.iter().any(|it| it.is_copy_of(image)));
+        let resync = own_status.and_then(|status| status.resync).map(|resync| ResyncProgress {
+            is_running: resync.is_running,
+            scanned_bytes: resync.scanned_bytes,
+            copied_bytes: resync.copied_bytes,
+        });
+        // The copy of a clone's image counts as a part of its resync.
+        let image_progress = (config.image.as_ref().zip(disk).filter(|_| lacks_image))
+            .and_then(|(image, disk)| disk.images.iter().find(|it| it.origin == image.origin))
+            .map(|copy| ResyncProgress {
+                is_running: copy.copied_bytes > 0 || resync.is_some_and(|it| it.is_running),
+                scanned_bytes: copy.copied_bytes,
+                copied_bytes: copy.allocated_bytes + resync.map_or(0, |it| it.copied_bytes),
+            });
         let state = match (own_status, controller_view) {
             _ if !has_answered => ReplicaState::Unreachable,
             _ if fault.is_some() || lacks_image => ReplicaState::Stale,
@@ -347,11 +360,7 @@ impl Survey {
             silence_seconds: (member_status.map(|status| status.silence.as_secs()))
                 .filter(|seconds| *seconds > 0 && state == ReplicaState::Unreachable),
             allocated_bytes: own_status.map(|status| status.allocated_bytes),
-            resync: own_status.and_then(|status| status.resync).map(|resync| ResyncProgress {
-                is_running: resync.is_running,
-                scanned_bytes: resync.scanned_bytes,
-                copied_bytes: resync.copied_bytes,
-            }),
+            resync: image_progress.or(resync),
         }
     }
 

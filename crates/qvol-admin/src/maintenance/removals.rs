@@ -67,6 +67,12 @@ pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
             "host {name} does not list all its replicas, and may hold a replica of {volume}"
         )));
     }
+    if let Some(volume) = survey.find_image_dependent(&volumes, node, None) {
+        return Err(ApiError::refused(format!(
+            "host {name} may have the last copy of the image of {volume}; wait until \
+             `qvol image list` shows another whole copy, or delete that clone"
+        )));
+    }
     let removal_count = catalog.policy.count_removals();
     service.execute_intent(Operation::RemoveHost { name, removal_count }).await
 }

@@ -68,8 +68,12 @@ impl RecoverArgs {
             plan.new_name
         ));
         let next_step = match wait_for_voters(client, &selector, self.allow_single_copy)? {
-            REPLICA_COUNT.. => "It has three replicas.\nStart",
-            1 if !self.allow_single_copy => {
+            None => {
+                "No replica has its image, so reads of unwritten blocks fail: start every host \
+                 that had it.\nWhen it is healthy, start"
+            }
+            Some(REPLICA_COUNT..) => "It has three replicas.\nStart",
+            Some(1) if !self.allow_single_copy => {
                 "Its writes block until another host takes a replica.\nWhen it is healthy, start"
             }
             _ => {
@@ -88,15 +92,16 @@ impl RecoverArgs {
 }
 
 /// Waits until the recovered volume serves and, unless `allows_single_copy`, until it has three voters,
-/// no host is left that could take one, or no copy advances. Returns the number of voters.
+/// no host is left that could take one, or no copy advances. Returns the number of voters, or `None`
+/// for a clone whose image none of them has.
 fn wait_for_voters(
     client: &Client,
     selector: &VolumeSelector,
     allows_single_copy: bool,
-) -> anyhow::Result<usize> {
+) -> anyhow::Result<Option<usize>> {
     let name = &selector.name;
     let mut served_at = Instant::now();
-    let (mut max_progress, mut advanced_at) = ((0, 0), served_at);
+    let (mut last_progress, mut advanced_at) = ((0, 0), served_at);
     poll_until(|| {
         let volume = client.get_selected_volume(selector).ok();
         let Some(volume) = volume.filter(|volume| volume.controller.is_some()) else {
@@ -107,22 +112,26 @@ fn wait_for_voters(
             return Ok(None);
         };
         served_at = Instant::now();
-        let voter_count = volume.replicas.iter().filter(|it| it.role == ReplicaRole::Voter).count();
+        let voters = volume.replicas.iter().filter(|it| it.role == ReplicaRole::Voter);
+        let (voter_count, image_count) =
+            (voters.clone().count(), voters.filter(|it| !it.lacks_image).count());
         let resyncs = volume.replicas.iter().filter_map(|replica| replica.resync);
         let progress =
             (voter_count, resyncs.map(|it| it.scanned_bytes + it.copied_bytes).sum::<u64>());
-        if progress > max_progress {
-            (max_progress, advanced_at) = (progress, served_at);
+        // The sum falls when one of several copies ends.
+        if progress > std::mem::replace(&mut last_progress, progress) {
+            advanced_at = served_at;
         }
         let is_candidate = |host: &HostReport| {
             host.state == HostState::Up && volume.replicas.iter().all(|it| it.node != host.name)
         };
-        let is_final = allows_single_copy
+        let is_final = (allows_single_copy && image_count > 0)
             || advanced_at.elapsed() > PROGRESS_TIMEOUT
             || (!volume.is_moving
+                && image_count == voter_count
                 && (voter_count >= REPLICA_COUNT
                     || client.list_hosts().is_ok_and(|hosts| !hosts.iter().any(is_candidate))));
-        Ok(is_final.then_some(voter_count))
+        Ok(is_final.then_some((image_count > 0).then_some(voter_count)))
     })
 }
 

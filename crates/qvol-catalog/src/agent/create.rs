@@ -99,11 +99,10 @@ pub(super) async fn place_volume(
     if context.surveyor.state.borrow().volumes.has_deleted_in(intent.get_volume_range(&spec.name)) {
         return remove_intent(context, intent, Err(build_deleted_error(&spec.name))).await;
     }
-    if intent.history.is_some_and(|recorded| recorded != history)
-        && context.surveyor.state.borrow().may_have_forgotten_deletions
-    {
+    // A cancellation leaves no trace outside the store.
+    if intent.history.is_some_and(|recorded| recorded != history) {
         let message = format!(
-            "the store was restored, and volume {} may have been created and deleted since: create it again",
+            "the store was restored, and volume {} may have been cancelled or deleted since: create it again",
             spec.name
         );
         return remove_intent(context, intent, Err(IntentError::Refused(message))).await;

@@ -284,3 +284,34 @@ fn restored_volume_outlives_the_tombstones_of_the_store_and_of_a_later_host() {
     assert_eq!(count_host_tombstones(&mut cluster), 0);
     assert!(!has_stored_tombstone(&cluster, volume));
 }
+
+#[test]
+fn restored_listing_is_removed_although_the_reconciler_restarts() {
+    let mut cluster = start_cluster(3);
+    cluster.store = forget_volume(&mut cluster);
+    cluster.run_for(from_secs(8));
+    let leader = cluster.get_leader();
+    assert!(cluster.get_catalog(leader).volumes.contains_key("disk"));
+    cluster.kill_host(leader);
+    cluster.start_host(leader);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().is_empty());
+}
+
+#[test]
+fn restored_create_intent_does_not_undo_its_cancellation() {
+    let mut cluster = Cluster::new(3);
+    cluster.create_volume(0, "first", &[]).unwrap();
+    cluster.kill_host(2);
+    cluster.create_volume(0, "disk", &[]).unwrap_err();
+    assert_eq!(cluster.list_intents().len(), 1);
+    let backup = cluster.store.clone();
+    cluster.run_operation(0, Operation::CancelCreate("disk".into(), None)).unwrap();
+    cluster.start_host(2);
+    cluster.run_for(CONVERGENCE_TIME);
+    cluster.create_volume(0, "second", &[]).unwrap();
+    cluster.run_for(from_secs(5));
+    cluster.store = backup;
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert_eq!(Vec::from_iter(cluster.list_volumes().into_keys()), ["first", "second"]);
+}

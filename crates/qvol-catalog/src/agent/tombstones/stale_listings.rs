@@ -3,12 +3,14 @@
 //! A volume that has lost all its replicas looks the same, and must stay listed as unavailable. So only
 //! a listing that is new to this node is checked, and only once some disk may have forgotten a deletion.
 
-use std::{collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use qvol_core::{
-    HostCall, NameKind, Reply, VolumeChange, VolumeId, VolumeTable, list_volume_changes,
-};
+use qvol_core::{HostCall, Reply, VolumeChange, VolumeId, VolumeTable, list_volume_changes};
 
 use crate::{
     Guard, StoreError, Transaction,
@@ -31,8 +33,9 @@ struct NewListings {
     previous: Option<VolumeTable>,
     /// By name: the volume, and when to look for its replicas.
     unconfirmed: BTreeMap<String, (VolumeId, Duration)>,
-    /// The first catalog came from the store. Otherwise every listing is new to this node.
-    has_baseline: bool,
+    /// Those of `unconfirmed` that came with the first catalog from the store, and are only new to this node.
+    /// `None` until that catalog.
+    first_names: Option<BTreeSet<String>>,
     was_store_unavailable: bool,
     next_expiry_time: Duration,
 }
@@ -51,8 +54,10 @@ impl NewListings {
     async fn check_catalog(&mut self, context: &Context) -> Result<(), Failure> {
         let catalog = context.io.get_local_catalog().await?;
         let now = context.io.get_time();
-        self.has_baseline |= self.previous.is_none() && catalog.store_version != (0, 0);
         self.record_changes(&catalog.volumes, now);
+        if self.first_names.is_none() && catalog.store_version != (0, 0) {
+            self.first_names = Some(self.unconfirmed.keys().cloned().collect());
+        }
         // A node that has been away caches forgotten volumes, and lists them again as the reconciler.
         for name in std::mem::take(&mut context.syncer.state.borrow_mut().missing_names) {
             if let Some(listed) = catalog.volumes.get(&name) {
@@ -116,9 +121,8 @@ impl NewListings {
         Ok(removals.buffer_unordered(MAX_CONCURRENT_REMOVAL_COUNT).try_collect::<()>().await?)
     }
 
-    /// Whether a due listing of a generated name includes this host, which has neither its replica nor
-    /// its tombstone. The host forgets such a deletion without the store, so it must not rely on the
-    /// reconciler, whose cache may have had the listing all along.
+    /// Whether a due listing includes this host, which has neither its replica nor its tombstone. It must not
+    /// rely on the reconciler, whose cache may have had the listing at its start.
     async fn has_forgotten_listing(
         &mut self,
         context: &Context,
@@ -126,9 +130,8 @@ impl NewListings {
         now: Duration,
     ) -> Result<bool, Failure> {
         let own = self.unconfirmed.iter().filter(|(name, (_, due_time))| {
-            self.has_baseline
+            self.first_names.as_ref().is_some_and(|names| !names.contains(*name))
                 && *due_time <= now
-                && NameKind::Generated.matches_name(name)
                 && listed.get(*name).is_some_and(|it| it.nodes.contains(&context.node))
         });
         for (name, volume) in Vec::from_iter(own.map(|(name, it)| (name.clone(), it.0))) {
@@ -146,7 +149,10 @@ impl NewListings {
         let Some(previous) = self.previous.replace(listed.clone()) else { return };
         for VolumeChange { name, old, new } in list_volume_changes(&previous, listed) {
             match new {
-                None => _ = self.unconfirmed.remove(name),
+                None => {
+                    self.unconfirmed.remove(name);
+                    self.first_names.iter_mut().for_each(|names| _ = names.remove(name));
+                }
                 Some(new) if old.is_some_and(|old| old.volume == new.volume) => {}
                 Some(new) => {
                     _ = self.unconfirmed.insert(name.clone(), (new.volume, now + REPORT_TIMEOUT))

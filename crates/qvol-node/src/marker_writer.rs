@@ -19,7 +19,7 @@ use qvol_transport::durable_files;
 
 use crate::{
     MarkerOptions,
-    marker_files::{get_marker_path, prepare_runtime_directory},
+    marker_files::{CREATION_EXTENSION, get_marker_path, prepare_runtime_directory},
     marker_format::{encode_marker, encode_stamp, get_file_bytes},
 };
 
@@ -136,7 +136,14 @@ impl MarkerWriter {
         let open = self.saved.as_mut().filter(|it| get_file_bytes(&it.0) == get_file_bytes(marker));
         let Some((saved, file)) = open else {
             self.runtime_copy.write_whole(marker);
+            let path = get_marker_path(&self.directory, marker.header.disk);
+            let (is_new, creation_path) = (!path.exists(), path.with_extension(CREATION_EXTENSION));
             let file = MarkerFile::write_durably(&self.directory, marker)?;
+            // After the marker, or a crash would look like its deletion. A full disk must not stop the replicas.
+            if is_new || !creation_path.exists() {
+                let text = marker.header.boot_number.to_string();
+                _ = durable_files::write_atomically(&creation_path, text, 0o600);
+            }
             self.saved = Some((marker.clone(), Arc::new(file)));
             return Ok(());
         };

@@ -63,8 +63,13 @@ impl<S: Storage> Shard<S> {
         let set = ReplicaSet::open(&mut context, storage, start_time, &evidence)?;
         let configs = set.replicas.values().filter_map(|replica| replica.record.config.as_ref());
         let peers = configs.flat_map(|config| config.list_nodes()).filter(|peer| *peer != node);
-        let rollback_check =
-            RollbackCheck::new(peers.collect(), set.disk.record.history.get_restart(slot));
+        let voters = set.replicas.values().flat_map(|replica| replica.list_witnessing_voters());
+        let voters = voters.filter(|voter| set.disk.cohorts.may_be_reverted && voter.node != node);
+        let rollback_check = RollbackCheck::new(
+            peers.collect(),
+            voters.map(Endpoint::from).collect(),
+            set.disk.record.history.get_restart(slot),
+        );
         let mut shard = Self {
             clock: Clock::new(start_time),
             context,
@@ -122,6 +127,10 @@ impl<S: Storage> Shard<S> {
         match message {
             Message::ToReplica(address, ref request)
                 if from != address.epoch.into() && !request.is_scan() => {}
+            // The sender retransmits.
+            Message::ToReplica(address, _)
+                if self.rollback_check.is_open_to(context, from)
+                    && self.rollback_check.awaits_voter(replicas, address.replica) => {}
             Message::ToReplica(address, request)
                 if self.rollback_check.is_open_to(context, from) =>
             {

@@ -35,6 +35,7 @@ impl Markers {
             markers: self.written.values().cloned().collect(),
             partial_markers: self.runtime.values().cloned().collect(),
             wal_identity: Some(WalIdentity { inode: self.wal_inode, birth_time: None }),
+            ..DiskEvidence::default()
         }
     }
 

@@ -259,7 +259,7 @@ fn run_rollback_steps(steps: &[Step]) -> (bool, bool) {
             Step::RestartC => cluster.restart(C),
             Step::AllowElection => cluster.remove_rules(&[election]),
         }
-        cluster.run_for(from_millis(4500));
+        cluster.run_for(VOTER_WAIT + from_millis(4000));
         if snapshot.is_none() {
             let status = cluster.get_host_status(C);
             is_noticed |= !status.incidents.is_empty()

@@ -24,7 +24,7 @@ fn run_stale_majority(storage: StorageKind, missed_bytes: u64, resync: ResyncLim
     cluster.run_for(TIMEOUT);
     cluster.start_node(C);
     let first_stall = cluster.time_write(client, X);
-    assert!(first_stall < from_millis(5000));
+    assert!(first_stall < VOTER_WAIT + from_millis(1500));
     cluster.write(client, Y);
     cluster.run_for(from_millis(500));
     assert!(cluster.is_stale(C));
@@ -32,7 +32,7 @@ fn run_stale_majority(storage: StorageKind, missed_bytes: u64, resync: ResyncLim
     cluster.wipe_disk(A);
     cluster.start_node(B);
     let second_stall = cluster.time_write(client, Z);
-    assert!(second_stall < from_millis(5000));
+    assert!(second_stall < VOTER_WAIT + from_millis(1500));
     // The first blocks of each fill, from the end, where the resync has yet to come.
     for start in fill_starts.collect::<Vec<_>>().into_iter().rev() {
         cluster.check_success(client, Access::Read, start..start + 32);
@@ -210,7 +210,7 @@ fn a_promise_that_another_member_contradicts_is_void() {
         let (client, value) = roll_back_c(cluster);
         cluster.partition(&[B, D], &[C]);
         cluster.start_node(C);
-        cluster.run_for(from_millis(3000));
+        cluster.run_for(VOTER_WAIT + from_millis(2500));
         assert_eq!(cluster.get_counters(C).replicas_lost, 0);
 
         let promises = cluster.intercept(Action::Watch, &[C], &[E], match_reply!(Promise(_)));

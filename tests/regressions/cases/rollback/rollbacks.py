@@ -16,7 +16,7 @@ def rollback_while_holder_crashes(scope):
     """node3 is down. node1 and node2 crash just after a write, and node2 is rolled back.
 
     Only the last two scopes reboot it. `machine` is the rollback that docs/guarantees.md shows to be
-    undetectable, so it asserts the loss. `machine_without_markers` follows the rule that avoids it.
+    undetectable while node1 stays down. `machine_without_markers` follows the rule that avoids it.
     `moved_socket` also changes `nbd_socket`.
     """
     cluster = DevCluster()
@@ -46,9 +46,7 @@ def rollback_while_holder_crashes(scope):
         node.nbd_socket = node.nbd_socket.with_name("moved.sock")
     cluster.start_nodes("node2", "node3")
     labels = [cluster.try_read_label("node2", timeout=12)]
-    if scope == "machine":
-        check_promise(labels == ["old"], f"the documented limit has changed: {labels=}")
-        return
+    check_promise(labels != ["old"], "without node1, the block 'new' reads as 'old'")
     cluster.start_nodes("node1")
     time.sleep(10)
     labels.append(cluster.connect_client().read_label(0))

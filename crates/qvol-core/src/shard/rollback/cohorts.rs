@@ -23,6 +23,8 @@ pub(crate) struct StoredCohorts {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cohorts {
+    /// The start found no runtime marker, so it would not notice a revert of the whole machine.
+    pub may_be_reverted: bool,
     /// Has the latest stamp of each cohort that the disk, a marker or a witness has shown.
     marker: DiskMarker,
     /// The cohorts that have voted in this boot.

@@ -1,6 +1,6 @@
 //! What a host keeps outside a data directory, to notice its restore or copy with every peer down.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -73,4 +73,7 @@ pub struct DiskEvidence {
     /// state marker, and a missing one means nothing.
     pub partial_markers: Vec<DiskMarker>,
     pub wal_identity: Option<WalIdentity>,
+    /// For each disk, the number of the start that created its state marker. It outlasts the marker, whose
+    /// deletion is the operator's word that the disk was reverted.
+    pub marked_disks: BTreeMap<DiskId, u64>,
 }

@@ -23,6 +23,8 @@ struct OwnEvidence {
     stamps: Vec<Stamp>,
     max_boot_number: u64,
     wal_identity: Option<WalIdentity>,
+    /// Of the start that created the disk's state marker, or 0.
+    marked_boot_number: u64,
 }
 
 impl OwnEvidence {
@@ -42,6 +44,7 @@ impl OwnEvidence {
                 .fold(0, u64::max),
             stamps,
             wal_identity: evidence.wal_identity,
+            marked_boot_number: evidence.marked_disks.get(&ids[0]).copied().unwrap_or(0),
         }
     }
 
@@ -54,6 +57,7 @@ impl OwnEvidence {
         // Version 0.1.0 recorded no identity, but numbered its starts by the wall clock.
         let birth_time = self.wal_identity.and_then(|identity| identity.birth_time);
         birth_time.is_some_and(|at| at.as_millis() > boot_number.into())
+            || (self.header.is_none() && self.marked_boot_number > boot_number)
     }
 
     /// Whether the directory of `record` is a copy, and its last start had no clean stop.
@@ -77,6 +81,10 @@ pub(crate) fn record_start(
 ) -> Vec<Stamp> {
     let (id, previous_boot_number) =
         (disk.record.history.get_disk(), disk.record.history.get_boot_number());
+    // Without cohorts, the last start was of a release that had no runtime marker.
+    let may_be_reverted = disk.record.cohorts.is_some()
+        && evidence.wal_identity.is_some()
+        && !evidence.partial_markers.iter().any(|marker| marker.header.disk == id);
     let (stored, evidence) = match disk.record.cohorts.take() {
         None if previous_boot_number > 0 => {
             let published_id = assign_legacy_cohorts(disk, replicas);
@@ -108,6 +116,7 @@ pub(crate) fn record_start(
     let min_boot_number = evidence.min_boot_number.unwrap_or(boot_number);
     disk.cohorts =
         Cohorts::new(MarkerHeader { disk: id, boot_number, min_boot_number, is_clean_stop: false });
+    disk.cohorts.may_be_reverted = may_be_reverted;
     let first_stamps = last_stamps.iter().map(|stamp| Stamp { position: 0, ..*stamp });
     let stamps = evidence.stamps.iter().chain(&stored.stamps).copied().chain(first_stamps);
     for stamp in stamps {
@@ -174,6 +183,18 @@ mod tests {
             let evidence = DiskEvidence { wal_identity, ..DiskEvidence::default() };
             let evidence = OwnEvidence::select(&evidence, &[DiskId(1)], DiskId(1));
             assert_eq!(evidence.is_incomplete(&record), expected, "{birth_millis}");
+        }
+    }
+
+    #[test]
+    fn a_disk_of_version_0_1_0_is_in_doubt_if_the_marker_of_a_later_start_was_deleted() {
+        let mut record = NodeRecord::default();
+        record.history.record_boot(2000, <_>::default(), 0);
+        for (marked_boot_number, expected) in [(1999, false), (2001, true)] {
+            let marked_disks = [(DiskId(1), marked_boot_number)].into();
+            let evidence = DiskEvidence { marked_disks, ..DiskEvidence::default() };
+            let evidence = OwnEvidence::select(&evidence, &[DiskId(1)], DiskId(1));
+            assert_eq!(evidence.is_incomplete(&record), expected, "{marked_boot_number}");
         }
     }
 }

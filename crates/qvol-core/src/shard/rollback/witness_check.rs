@@ -8,15 +8,19 @@ use std::{
 };
 
 use super::{history::DiskRestart, verdict::disqualify_lost_cohorts};
-use crate::shard::{context::Context, disk::Disk, replicas::Replicas};
+use crate::shard::{acceptor::Replica, context::Context, disk::Disk, replicas::Replicas};
 use crate::{
-    Endpoint, Message, NodeId, Part, SearchTarget, Slot, Storage, WitnessReport, WitnessedStamp,
+    Endpoint, Member, Message, NodeId, Part, ReplicaId, SearchTarget, Slot, Storage, WitnessReport,
+    WitnessedStamp,
     flow::Backoff,
     timing::{LEASE_INTERVAL, from_millis},
 };
 
 /// How long a starting node waits for its peers, or for the witnesses that it does not know.
 const STARTUP_WAIT: Duration = from_millis(500);
+/// How long a voter waits for its volume's other voters if its machine may have been reverted. It
+/// leaves 4 s of the promised 10 s for the disk's recovery and the election.
+const VOTER_WAIT: Duration = Duration::from_secs(6);
 /// A peer that is silent for this long may have moved a volume to other hosts, so all are asked.
 const SEARCH_DELAY: Duration = from_millis(100);
 /// Beyond these, a held request is dropped and its sender retries.
@@ -39,6 +43,8 @@ pub(crate) struct RollbackCheck {
     requests: Vec<NodeId>,
     /// Peers that the start still waits for. No replica answers until this is empty.
     awaited: BTreeSet<NodeId>,
+    /// The voters that have not reported yet, until [`VOTER_WAIT`]. Each delays only its own volumes.
+    awaited_voters: BTreeSet<Endpoint>,
     /// What to search witnesses of, until that search has started.
     restart: Option<DiskRestart>,
     held: Vec<HeldRequest>,
@@ -46,8 +52,20 @@ pub(crate) struct RollbackCheck {
 }
 
 impl RollbackCheck {
-    pub fn new(awaited: BTreeSet<NodeId>, restart: Option<DiskRestart>) -> Self {
-        Self { awaited, restart, ..Self::default() }
+    pub fn new(
+        awaited: BTreeSet<NodeId>,
+        awaited_voters: BTreeSet<Endpoint>,
+        restart: Option<DiskRestart>,
+    ) -> Self {
+        Self { awaited, awaited_voters, restart, ..Self::default() }
+    }
+
+    /// Whether the replica `id` must not answer yet, since a silent voter may have a write that it has lost.
+    pub fn awaits_voter(&self, replicas: &Replicas, id: ReplicaId) -> bool {
+        !self.awaited_voters.is_empty()
+            && replicas.get(&id).is_some_and(|replica| {
+                replica.list_witnessing_voters().any(|it| self.awaited_voters.contains(&it.into()))
+            })
     }
 
     pub fn is_starting(&self) -> bool {
@@ -102,6 +120,10 @@ impl RollbackCheck {
         if report.incarnation != Some(context.incarnation) || self.is_complete(from) {
             return;
         }
+        self.awaited_voters.retain(|voter| {
+            voter.node != from
+                || report.unopened_slots.iter().any(|slot| voter.part == Part::Shard(*slot))
+        });
         self.unopened_slots.insert(from, report.unopened_slots);
         if self.is_complete(from) {
             self.asking.remove(&from);
@@ -117,7 +139,11 @@ impl RollbackCheck {
         if context.now >= STARTUP_WAIT {
             self.awaited.clear();
         }
-        for node in self.awaited.clone() {
+        if context.now >= VOTER_WAIT {
+            self.awaited_voters.clear();
+        }
+        let voters = self.awaited_voters.iter().map(|voter| voter.node);
+        for node in BTreeSet::from_iter(voters.chain(self.awaited.iter().copied())) {
             self.ask_witness(context, node);
         }
     }
@@ -139,6 +165,16 @@ impl RollbackCheck {
             released.extend(is_checked.then_some((held.from, held.message)));
         }
         released
+    }
+}
+
+impl Replica {
+    /// Returns the other voters, if this one has a vote that a rollback may have affected.
+    pub fn list_witnessing_voters(&self) -> impl Iterator<Item = Member> {
+        let has_vote = self.is_intact() && self.doubt.may_be_rolled_back();
+        let config = self.record.config.iter().filter(move |it| has_vote && it.has_voter(self.id));
+        let voters = config.flat_map(|config| config.voters.iter().chain(&config.next_voters));
+        voters.copied().filter(|voter| voter.replica != self.id)
     }
 }
 

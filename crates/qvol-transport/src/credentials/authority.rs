@@ -44,7 +44,9 @@ pub struct Authority {
 pub struct IssuedCertificate {
     pub identity: Identity,
     pub serial: String,
-    /// A rotation has ended the trust in its CA.
+    /// The name of the CA that signed it.
+    pub authority: String,
+    /// A rotation has removed that CA from this machine's bundle.
     pub is_withdrawn: bool,
     pub is_expired: bool,
 }
@@ -157,6 +159,7 @@ impl Authority {
                     is_expired: leaf.expiry < std::time::SystemTime::now(),
                     identity: leaf.identity,
                     serial: leaf.serial,
+                    authority: leaf.authority,
                 });
             }
         }

@@ -9,7 +9,7 @@ use qvol_transport::credentials::{Role, find_revocation, parse_serial};
 use super::{
     admin::{Output, format_table, print_warning},
     print_text,
-    rotation::{RotationArgs, open_client_authority},
+    rotation::{RotationArgs, collect_reports, open_client_authority},
 };
 use crate::{
     config::Config,
@@ -123,14 +123,22 @@ struct IssuedCertificate {
 fn list_certificates(config: &Config, output: Output) -> anyhow::Result<()> {
     let issued = open_authority(config)?.list_issued()?;
     let policy = connect_client(config)?.get_policy()?;
+    let has_rotated = issued.iter().any(|certificate| certificate.is_withdrawn);
+    let reports = if has_rotated { collect_reports(config)? } else { Vec::new() };
+    // A host trusts the old CA until its next join.
+    let may_be_trusted = |authority: &String| {
+        let mut reports = reports.iter().map(|(_, report)| report.as_ref());
+        reports.any(|report| report.is_none_or(|it| it.trusted_authorities.contains(authority)))
+    };
     let mut certificates = Vec::from_iter(issued.into_iter().map(|issued| {
         let identity = issued.identity;
         let is_revoked = find_revocation(&policy, &identity, &issued.serial).is_some();
         IssuedCertificate {
             state: match (is_revoked, issued.is_withdrawn, issued.is_expired) {
                 (true, ..) => "revoked",
-                (_, true, _) => "withdrawn",
                 (.., true) => "expired",
+                (_, true, _) if may_be_trusted(&issued.authority) => "withdrawing",
+                (_, true, _) => "withdrawn",
                 _ => "valid",
             },
             is_revoked,

@@ -267,7 +267,9 @@ fn describe_outdated_host(host: &str) -> String {
 
 /// Returns each host's name, with its report if it answers. Omits drained hosts that are down,
 /// which are retired.
-fn collect_reports(config: &Config) -> anyhow::Result<Vec<(String, Option<CertificateReport>)>> {
+pub fn collect_reports(
+    config: &Config,
+) -> anyhow::Result<Vec<(String, Option<CertificateReport>)>> {
     let tls_config = config.load_credentials(Role::Admin)?.build_client_config();
     let fetch_report = |host: &HostReport| {
         let client = Client::new(vec![host.admin_address.clone()], tls_config.clone()).ok()?;

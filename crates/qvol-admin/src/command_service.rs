@@ -105,7 +105,8 @@ impl CommandTarget for Service {
             RequestedAction::FenceWriter => CommandAction::FenceWriter,
             RequestedAction::SetLimits(request) => CommandAction::SetLimits((*request).try_into()?),
             RequestedAction::CreateSnapshot { name } => {
-                CommandAction::CreateSnapshot { name: name.clone() }
+                let id = Some(id.derive_snapshot_id(expected.id, expected_version));
+                CommandAction::CreateSnapshot { name: name.clone(), id }
             }
             RequestedAction::DeleteSnapshot(id) => CommandAction::DeleteSnapshot(*id),
             RequestedAction::RevertToSnapshot { snapshot, options } => {

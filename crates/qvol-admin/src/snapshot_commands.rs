@@ -87,16 +87,16 @@ pub(crate) async fn create_snapshot(
         }
         let action = RequestedAction::CreateSnapshot { name: name.clone() };
         let command = CommandRequest::new(&expected, action);
-        let id = SnapshotId(command.id.0);
+        let ids = command.id.list_snapshot_ids(expected.id, expected.version.unwrap_or_default());
         let outcome = change.send_request(target, command).await?;
         expected = read_confirmed_version(target, &volume).await.map_err(|error| {
-            let message = format!("{volume}/{name}:{id} may exist: {error}");
+            let message = format!("{volume}/{name} may exist: {error}");
             match outcome {
                 Outcome::Failed => error.with_outcome(outcome),
                 _ => ApiError { message, ..error }.with_outcome(outcome),
             }
         })?;
-        match expected.find_snapshot(id) {
+        match ids.into_iter().find_map(|id| expected.find_snapshot(id)) {
             Some(snapshot) => return Ok(snapshot.clone()),
             None if outcome == Outcome::Done => return Err(change.describe_supersession()),
             None => {}

@@ -41,9 +41,13 @@ pub enum CommandAction {
     SetNameOwner(Option<Box<crate::VolumeLocation>>),
     /// Raises [`VolumeConfig::feature_level`], before the first use of a feature of that level.
     RaiseFeatureLevel(u32),
-    /// The snapshot's id is the command's. It holds every write that was acknowledged before the call.
+    /// The snapshot holds every write that was acknowledged before the call.
     CreateSnapshot {
         name: String,
+        /// From [`CommandId::derive_snapshot_id`]. Without it, and under a controller of an earlier
+        /// release, the snapshot gets the command's id.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        id: Option<SnapshotId>,
     },
     DeleteSnapshot(SnapshotId),
     /// Gives the volume the content of `snapshot`, and keeps its size. No client may use the volume.
@@ -92,9 +96,30 @@ pub struct CommandRecord {
     pub action_checksum: Option<u32>,
 }
 
+impl CommandId {
+    /// A caller may reuse a command's id, but images and backups take a snapshot's id for its content.
+    /// At most one command takes effect on each version of a volume.
+    pub fn derive_snapshot_id(self, volume: VolumeId, version: ConfigVersion) -> SnapshotId {
+        let input = [self.0, volume.0, version.epoch.number, version.generation];
+        let input = input.map(u64::to_le_bytes);
+        let hash = ring::digest::digest(&ring::digest::SHA256, input.as_flattened());
+        SnapshotId(u64::from_le_bytes(*hash.as_ref().first_chunk().expect("SHA-256 has 32 bytes")))
+    }
+
+    /// Returns the ids that this command's snapshot can have.
+    pub fn list_snapshot_ids(self, volume: VolumeId, version: ConfigVersion) -> [SnapshotId; 2] {
+        [self.derive_snapshot_id(volume, version), SnapshotId(self.0)]
+    }
+}
+
 impl Command {
     pub(crate) fn to_record(&self) -> CommandRecord {
-        let action = serde_json::to_vec(&self.action).expect("an action contains no map");
+        let mut action = self.action.clone();
+        // Every release must compute the same checksum.
+        if let CommandAction::CreateSnapshot { id, .. } = &mut action {
+            *id = None;
+        }
+        let action = serde_json::to_vec(&action).expect("an action contains no map");
         let action_checksum = Some(crate::compute_checksum(&action));
         CommandRecord { id: self.id, expected_version: self.expected_version, action_checksum }
     }
@@ -110,9 +135,10 @@ impl Command {
 
     /// Whether `config` lists the snapshot that this command creates or cancels.
     fn has_snapshot_in(&self, config: &VolumeConfig) -> bool {
-        let snapshot = config.snapshots.find_by_id(SnapshotId(self.id.0));
-        snapshot.is_some_and(|snapshot| match &self.action {
-            CommandAction::CreateSnapshot { name } => *name == snapshot.name,
+        let ids = self.id.list_snapshot_ids(config.volume, self.expected_version);
+        let mut snapshots = ids.into_iter().filter_map(|id| config.snapshots.find_by_id(id));
+        snapshots.any(|snapshot| match &self.action {
+            CommandAction::CreateSnapshot { name, .. } => *name == snapshot.name,
             action => *action == CommandAction::Cancel,
         })
     }

@@ -11,8 +11,10 @@ impl Run {
     /// Gives the faults a clone from their start, of a volume that has data.
     pub(super) fn create_first_clone(&mut self) {
         self.run_for(from_millis(500));
-        let (via, action) =
-            (self.draw_host(), CommandAction::CreateSnapshot { name: "golden".to_owned() });
+        let (via, action) = (
+            self.draw_host(),
+            CommandAction::CreateSnapshot { name: "golden".to_owned(), id: None },
+        );
         (0..3).any(|_| self.run_prompt_command(via, 0, action.clone(), from_millis(2000)));
         self.clone_snapshot(0);
     }

@@ -25,7 +25,7 @@ impl Run {
             Some((snapshot, 5 | 6)) => self.add_snapshot_reader(volume, &snapshot),
             _ => {
                 let name = format!("snapshot{}", self.allocate_label());
-                self.run_volume_command(volume, CommandAction::CreateSnapshot { name });
+                self.run_volume_command(volume, CommandAction::CreateSnapshot { name, id: None });
             }
         }
     }

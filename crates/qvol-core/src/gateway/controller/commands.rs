@@ -139,8 +139,8 @@ fn apply_action(
             raise_feature_level(context, draft, level)?;
             return Ok(Some(format!("uses feature level {}", draft.feature_level)));
         }
-        CommandAction::CreateSnapshot { name } => {
-            let id = SnapshotId(command.id.0);
+        CommandAction::CreateSnapshot { name, id } => {
+            let id = id.unwrap_or(SnapshotId(command.id.0));
             let is_added = snapshots::add_snapshot(context, replication, id, name, draft)?;
             return Ok(is_added.then(|| format!("created the snapshot {name}")));
         }

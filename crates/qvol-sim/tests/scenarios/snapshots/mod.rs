@@ -15,7 +15,7 @@ use crate::{cluster::*, writer_role::decide_command};
 const STORAGE_KINDS: [StorageKind; 2] = [StorageKind::Model, StorageKind::Engine];
 
 fn build_create(name: &str) -> CommandAction {
-    CommandAction::CreateSnapshot { name: name.to_owned() }
+    CommandAction::CreateSnapshot { name: name.to_owned(), id: None }
 }
 
 fn build_revert(snapshot: &Snapshot) -> CommandAction {

@@ -16,3 +16,4 @@
 **Rejected.** Comparing a renewal with the earlier certificate fails on another machine, or under another name. Refusing only the volumes that hold data needs block status, which not every NBD server has.
 
 **Cost.** Scripts need the new options. A node without the package's units needs root, `qvol pin --watch` or `--require-pin false`.
+The first fix let a reload take such a node's disks out of service, as an independent model-run test found. The reload is now refused (`pinned_directories.upgrade_of_unprivileged_node`).

@@ -57,10 +57,14 @@ impl NodeArgs {
         let identity = credentials.get_identity();
         identity.get_node_id(None).map_err(anyhow::Error::msg)?;
         let host = config.get_node(&identity.name);
+        let is_pin_required = self.require_pin.unwrap_or(!self.format_if_empty);
         if self.restart.is_check() {
             config.store.to_catalog_config().open(identity.cluster).context("invalid [store]")?;
             let disks = DiskSet::load(host, &identity, self.format_if_empty);
             disk::check_directories(disks.list_paths(), identity.cluster, self.format_if_empty)?;
+            if is_pin_required {
+                disk::check_pinning(disks.list_paths())?;
+            }
         }
         let mut restarter = Restarter::new(&self.restart, config, &credentials, Some(host))?;
         let (log_monitor, log_guard) = logging::start_logging(host);
@@ -75,7 +79,7 @@ impl NodeArgs {
         let nbd_listeners = NbdListeners::open(&host.nbd_socket)?;
         let nbd_address = host.nbd_listen.filter(|_| nbd_listeners.tcp.is_none());
         let mut disks = DiskSet::load(host, &identity, self.format_if_empty);
-        disks.is_pin_required = self.require_pin.unwrap_or(!self.format_if_empty);
+        disks.is_pin_required = is_pin_required;
         let role = qvol_core::Role::Host(describe_host(&identity, host, &disks));
         let cache_directory = prepare_cache_directory(host, &identity);
         let machine = load_machine_id(cache_directory.as_deref(), &host.nbd_socket);

@@ -228,6 +228,21 @@ pub fn check_directories(
     Ok(())
 }
 
+/// Fails if a node that requires pins could use none of `paths`. One unpinned disk is no obstacle,
+/// because `qvol pin --watch` may have yet to learn of a new one.
+pub fn check_pinning(paths: &[PathBuf]) -> anyhow::Result<()> {
+    let is_unpinnable = |path: &PathBuf| {
+        let error = pin_files(path).err().and_then(|error| Errno::from_io_error(&error));
+        matches!(error, Some(Errno::PERM | Errno::NOTTY | Errno::OPNOTSUPP))
+    };
+    ensure!(
+        paths.is_empty() || !paths.iter().all(is_unpinnable),
+        "no disk is pinned, and the new process would use none. Run `qvol pin --watch` as root, or \
+         restart the node with `--require-pin false`"
+    );
+    Ok(())
+}
+
 /// Locks and recovers the data directory. With `may_format`, an empty one is formatted first.
 fn open_storage(
     config: &NodeConfig,

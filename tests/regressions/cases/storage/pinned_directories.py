@@ -180,6 +180,29 @@ def unprivileged_node_waits_for_pin():
     check_promise(is_refused, f"node1 is listed as {cluster.get_host('node1')}")
 
 
+@register_case("unpinned", "pinned")
+def upgrade_of_unprivileged_node(state):
+    """011c162 served from a disk that it could not pin."""
+    cluster = DevCluster(3, program="QVOL_011C162")
+    cluster.stop_nodes("node1")
+    del os.environ["QVOL_REQUIRE_PIN"]
+    node = cluster.nodes["node1"]
+    node.arguments.remove("--format-if-empty")
+    node.command_prefix = ("setpriv", "--bounding-set=-linux_immutable")
+    if state == "pinned":
+        run_command("chattr", "+i", node.data_directory / "mapped")
+    cluster.start_nodes("node1")
+    program = get_program()
+    arguments = ("reload", "--force", "--binary", program, node.pid)
+    result = run_command(program, *arguments, check=False)
+    check_promise(
+        result.returncode == 0
+        if state == "pinned"
+        else "no disk is pinned" in result.text,
+        f"the reload says {result.text!r}",
+    )
+
+
 @register_case()
 def root_follows_no_link_of_the_service_user():
     """`qvol format` neither writes a link's target, nor gives it to the user `qvol`."""

@@ -11,14 +11,15 @@ A restore accepted a zeroed table, a zeroed header and a flipped bit. It took 19
 The base must be the only intact match among the directory's regular files. An export of 011c162 has no checksum: as a base it is compared with its snapshot, and its import checks each file alone, and warns.
 
 **A gap in the first fix.** `qemu-img convert` writes its last tables when it closes the file, and exits with 0 if that fails. The checksum, taken from the file, then certified the loss.
-An independent model-run test found that. A finished file is now checked, and a full one is compared with its snapshot (`failed_export_writes`).
+An independent model-run test found that. A finished file is now checked, and a full one gets its checksum from the snapshot (`failed_export_writes`).
+`qemu-img compare` was tried first, and took over 2 minutes for each TiB of holes.
 
 **Cost.** A full export reads its snapshot twice. An incremental export needs its chain at hand, and reads the base's data. For 256 MiB and a change of 4 MiB, on tmpfs of a busy machine, in three alternating runs:
 
 | Milliseconds | 011c162 | With checksums |
 |---|---|---|
-| Full export | 540 to 580 | 1,339 to 1,713 |
-| Incremental export | 137 to 167 | 280 to 310 |
-| Import | 1,195 to 1,656 | 1,472 to 1,600 |
+| Full export | 587 to 758 | 1,486 to 3,127 |
+| Incremental export | 149 to 245 | 289 to 403 |
+| Import, in other runs | 1,195 to 1,656 | 1,472 to 1,600 |
 
 **Tests.** The cases of `exact_backups`. `longest_chain` restores 2,000 files.

@@ -19,10 +19,10 @@ use crate::commands::admin::create_progress_bar;
 
 /// Each file takes a descriptor.
 pub const MAX_FILE_COUNT: usize = 2000;
-const BLOCK_BYTES: usize = 4096;
+pub const BLOCK_BYTES: usize = 4096;
 /// The part of the disk whose map is in memory. A multiple of every cluster size.
 const WINDOW_BYTES: u64 = 1 << 30;
-const MAX_READ_BYTES: usize = 1 << 20;
+pub const MAX_READ_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Source {
@@ -69,16 +69,7 @@ impl<'a> Chain<'a> {
             }
             files.push(file);
         }
-        Ok(Self::new(tools, files, labels))
-    }
-
-    /// For a full export that is being written.
-    pub fn open_unlabelled(tools: &'a Tools, file: Qcow2File) -> Self {
-        Self::new(tools, vec![file], Labels::default())
-    }
-
-    fn new(tools: &'a Tools, files: Vec<Qcow2File>, labels: Labels) -> Self {
-        Self { tools, files, labels, window_index: None, window: RangeMap::new() }
+        Ok(Self { tools, files, labels, window_index: None, window: RangeMap::new() })
     }
 
     pub fn get_size(&self) -> u64 {
@@ -225,18 +216,14 @@ fn read_run(
     for offset in range.clone().step_by(MAX_READ_BYTES) {
         tools.check_interruption()?;
         let length = (range.end - offset).min(MAX_READ_BYTES as u64) as usize;
-        // The padding keeps the hash of a disk's last, partial block when the disk grows.
-        let mut buffer = vec![0; length.next_multiple_of(BLOCK_BYTES)];
-        file.read_data(&mut buffer[..length], offset.wrapping_add(shift))?;
-        let is_zero = |block: &[u8; BLOCK_BYTES]| *block == [0; BLOCK_BYTES];
+        let mut buffer = vec![0; length];
+        file.read_data(&mut buffer, offset.wrapping_add(shift))?;
+        sum += hash_blocks(offset, &buffer);
+        let blocks = Vec::from_iter(buffer.chunks(BLOCK_BYTES).map(is_zero));
         let mut start = 0;
-        for blocks in buffer.as_chunks().0.chunk_by(|left, right| is_zero(left) == is_zero(right)) {
-            let end = length.min(start + blocks.len() * BLOCK_BYTES);
-            if !is_zero(&blocks[0]) {
-                let offsets = (offset + start as u64..).step_by(BLOCK_BYTES);
-                for (seed, block) in offsets.zip(blocks) {
-                    sum += XxHash3_64::oneshot_with_seed(seed, block);
-                }
+        for run in blocks.chunk_by(|left, right| left == right) {
+            let end = length.min(start + run.len() * BLOCK_BYTES);
+            if !run[0] {
                 on_data(offset + start as u64, &buffer[start..end])?;
             }
             start = end;
@@ -245,7 +232,23 @@ fn read_run(
     Ok(sum)
 }
 
-fn hash_size(size_bytes: u64) -> Wrapping<u64> {
+fn is_zero(block: &[u8]) -> bool {
+    *block == [0; BLOCK_BYTES][..block.len()]
+}
+
+/// Returns the part of the checksum for `data`, which starts at a block's boundary.
+pub fn hash_blocks(offset: u64, data: &[u8]) -> Wrapping<u64> {
+    let blocks = (offset..).step_by(BLOCK_BYTES).zip(data.chunks(BLOCK_BYTES));
+    let hashes = blocks.filter(|(_, block)| !is_zero(block)).map(|(seed, block)| {
+        // The padding keeps the hash of a disk's last, partial block when the disk grows.
+        let mut padded = [0; BLOCK_BYTES];
+        padded[..block.len()].copy_from_slice(block);
+        Wrapping(XxHash3_64::oneshot_with_seed(seed, &padded))
+    });
+    hashes.sum()
+}
+
+pub fn hash_size(size_bytes: u64) -> Wrapping<u64> {
     Wrapping(XxHash3_64::oneshot(&size_bytes.to_le_bytes()))
 }
 

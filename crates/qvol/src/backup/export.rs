@@ -18,6 +18,7 @@ use super::{
     image::check_tables,
     labels::{Labels, PARTIAL_SUFFIX, is_partial_path},
     qcow2::Qcow2File,
+    snapshot_checksum::compute_snapshot_checksum,
     tools::Tools,
 };
 use crate::commands::admin::*;
@@ -113,7 +114,7 @@ impl Export<'_> {
             let mut arguments: Vec<&dyn AsRef<_>> = vec![&"-Oqcow2", &source, &partial_path];
             arguments.splice(..0, objects.iter().map(|object| object as _));
             tools.convert_image(&arguments, size_bytes)?;
-            (Chain::open_unlabelled(&tools, open_partial()?).read_disk(|_, _| Ok(()))?, None)
+            (self.compute_checksum(&tools, self.snapshot)?, None)
         };
         let labels = Labels { checksum: Some(checksum), ..labels };
         for name in labels.list_bitmap_names() {
@@ -121,7 +122,7 @@ impl Export<'_> {
             tools.run_command(Command::new("qemu-img").args(options), |_| {})?;
         }
         file.as_file().sync_all()?;
-        (self.check_written_file(&tools, &open_partial()?, labels, backing_name))
+        (self.check_written_file(&tools, open_partial()?, labels, backing_name))
             .context("the written file fails its verification")?;
         tools.check_interruption()?;
         persist_file(file, &path)?;
@@ -192,23 +193,16 @@ impl Export<'_> {
         let mut chain = Chain::open(tools, file, false)?;
         let checksum = chain.read_disk(|_, _| Ok(()))?;
         if chain.labels.checksum.is_none() {
-            let context = || format!("{} has no checksum, and fails a comparison", path.display());
-            self.compare_with_snapshot(tools, &path, snapshot).with_context(context)?;
-            ensure!(chain.get_size() == snapshot.size_bytes, context());
+            let expected = self.compute_checksum(tools, snapshot)?;
+            ensure!(checksum == expected, "{} differs from its snapshot", path.display());
         }
         Ok(VerifiedExport { name: path.file_name().unwrap_or_default().into(), chain, checksum })
     }
 
-    fn compare_with_snapshot(
-        &self,
-        tools: &Tools,
-        path: &Path,
-        snapshot: &SnapshotReport,
-    ) -> anyhow::Result<()> {
-        let (objects, source) = self.build_source_name(snapshot);
-        let mut command = Command::new("qemu-img");
-        command.args(["compare", "-fqcow2"]).args(objects).arg(path).arg(source);
-        tools.run_command(&mut command, |_| {}).map(drop)
+    fn compute_checksum(&self, tools: &Tools, snapshot: &SnapshotReport) -> anyhow::Result<u64> {
+        let (mut arguments, source) = self.build_source_name(snapshot);
+        arguments.push(source);
+        compute_snapshot_checksum(tools, &arguments, snapshot.size_bytes)
     }
 
     /// `qemu-img` writes tables and labels when it closes a file, and exits with 0 even if that fails.
@@ -216,18 +210,18 @@ impl Export<'_> {
     fn check_written_file(
         &self,
         tools: &Tools,
-        file: &Qcow2File,
+        file: Qcow2File,
         labels: Labels,
         backing_name: Option<PathBuf>,
     ) -> anyhow::Result<()> {
         ensure!(
-            Labels::parse(file)? == Some(labels) && file.backing_name == backing_name,
+            Labels::parse(&file)? == Some(labels) && file.backing_name == backing_name,
             "its header is incomplete"
         );
         check_tables(tools, &file.path, "qcow2", backing_name.is_some())?;
         match backing_name {
             Some(_) => Ok(()),
-            None => self.compare_with_snapshot(tools, &file.path, self.snapshot),
+            None => Chain::open(tools, file, false)?.read_disk(|_, _| Ok(())).map(drop),
         }
     }
 

@@ -14,6 +14,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
+    chain::Chain,
+    labels::Labels,
     qcow2::{Content, Qcow2File, describe_damage},
     tools::Tools,
 };
@@ -126,11 +128,19 @@ impl Image {
         }
         image.check_structure(tools)?;
         for backing in images {
-            // The others are URLs.
-            Some(backing?)
-                .filter(|it| it.path.exists())
-                .map(|it| it.check_structure(tools))
-                .transpose()?;
+            let backing = backing?;
+            // It is a URL.
+            if !backing.path.exists() {
+                continue;
+            }
+            if backing.format == "qcow2"
+                && let Some(file) = Qcow2File::open(&backing.path)?
+                && Labels::parse(&file)?.is_some_and(|labels| labels.checksum.is_some())
+            {
+                Chain::open(tools, file, true)?.read_disk(|_, _| Ok(()))?;
+                break;
+            }
+            backing.check_structure(tools)?;
         }
         Ok(image)
     }
@@ -153,6 +163,7 @@ impl Image {
         match &*self.format {
             "raw" => return Ok(()),
             "vpc" => self.check_vhd_footer()?,
+            "qcow" => self.check_qcow_tables().with_context(|| describe_damage(&self.path))?,
             "qcow2" => self.check_compressed_clusters(tools)?,
             _ => ensure!(
                 has_backing_file || parent_id.is_none_or(|id| id == VMDK_NO_PARENT),
@@ -188,6 +199,24 @@ impl Image {
             (Some(first), Some(last)) if first == last => bail!(self.describe_missing_parent()),
             _ => bail!(describe_damage(&self.path)),
         }
+    }
+
+    /// QEMU has no check for qcow's version 1, and reads a table beyond the file's end as empty.
+    fn check_qcow_tables(&self) -> anyhow::Result<()> {
+        let (file, mut header) = (File::open(&self.path)?, [0; 48]);
+        file.read_exact_at(&mut header, 0)?;
+        // `qemu-img info` has validated both.
+        let (cluster_bits, l2_bits) = (header[32], header[33]);
+        let l1_offset = u64::from_be_bytes(header[40..].try_into()?);
+        let file_bytes = get_file_size(&self.path)?;
+        for index in 0..self.size_bytes.div_ceil(1 << (cluster_bits + l2_bits)) {
+            let mut entry = [0; 8];
+            file.read_exact_at(&mut entry, l1_offset + 8 * index)?;
+            let offset = u64::from_be_bytes(entry);
+            let is_present = offset == 0 || offset.saturating_add(8 << l2_bits) <= file_bytes;
+            ensure!(is_present, "it lacks the table at offset {offset}");
+        }
+        Ok(())
     }
 
     /// `qemu-img map` has no offsets for them, and a truncated one can still decompress.

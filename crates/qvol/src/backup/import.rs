@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use qvol_admin::{
     ApiError, Client, Endpoint, ErrorKind, ResizeRequest, SnapshotReport, SnapshotRequest,
     VolumeVersion, has_unfinished_import,
@@ -14,9 +14,9 @@ use super::{
     chain::Chain,
     image::Image,
     labels::{Labels, is_partial_path},
+    proxy::Proxy,
     qcow2::Qcow2File,
     tools::Tools,
-    writer::Writer,
 };
 use crate::{
     commands::{admin::print_warning, endpoint::EndpointArgs, volume::placement::PlacementArgs},
@@ -101,11 +101,12 @@ impl ImportArgs {
         let path = self.file.canonicalize().with_context(|| format!("cannot read {name}"))?;
         ensure!(!is_partial_path(&path), "{name} is the remainder of an interrupted export");
         let format = self.format.as_deref().or(get_named_format(&self.file));
-        let file = match (self.format.as_deref(), format) {
-            (Some(format), _) if format != "qcow2" => None,
-            // Earlier releases gave an export any name.
-            (_, Some(format)) if format != "qcow2" => Qcow2File::open(&path).unwrap_or_default(),
-            _ => Qcow2File::open(&path)?,
+        // Earlier releases gave an export any name.
+        let file = match self.format.as_deref() {
+            Some("qcow2") => Qcow2File::open(&path)?,
+            Some(_) => None,
+            None => Qcow2File::open(&path)
+                .map_err(|error| anyhow!("{error:#}. If it is no qcow2 file, pass --format"))?,
         };
         if let Some(file) = file
             && let Some(labels) = Labels::parse(&file)?
@@ -183,13 +184,13 @@ fn copy_source(
         // The bytes that are verified are those that are written.
         Source::Export(mut chain) => {
             objects.push(target);
-            let (mut writer, mut has_write_failed) = (Writer::connect(tools, &objects)?, false);
+            let (mut writer, mut has_write_failed) = (Proxy::connect(tools, &objects)?, false);
             let result = chain.read_disk(|offset, data| {
                 writer.submit_write(offset, data).inspect_err(|_| has_write_failed = true)
             });
             result
                 .map_err(|error| if has_write_failed { error } else { blame_file(tools, error) })?;
-            writer.finish()
+            writer.finish().map(drop)
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod export;
 mod image;
 pub mod import;
 mod labels;
+mod proxy;
 mod qcow2;
+mod snapshot_checksum;
 pub mod tools;
-mod writer;

@@ -97,28 +97,36 @@ impl Tools {
         success_codes: &[i32],
         mut on_record: impl FnMut(&str),
     ) -> anyhow::Result<String> {
-        let mut process = self.start_process(command)?;
-        let records = BufReader::new(process.child.stdout.take().context("no pipe")?).split(b'\r');
-        let (sender, receiver) = mpsc::sync_channel(1);
-        thread::spawn(move || records.map_while(Result::ok).try_for_each(|it| sender.send(it)));
-        let mut output = String::new();
-        loop {
-            if self.check_interruption().is_err() {
-                process.child.kill()?;
-            }
-            match receiver.recv_timeout(INTERRUPTION_POLL_INTERVAL) {
-                Ok(record) => {
-                    let record = String::from_utf8_lossy(&record);
-                    on_record(&record);
-                    output += &record;
-                }
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => break,
-            }
-        }
+        let (mut process, mut output) = (self.start_process(command)?, String::new());
+        self.read_records(&mut process, b'\r', |record| {
+            on_record(record);
+            output += record;
+            Ok(())
+        })?;
         let result = process.wait_for_exit(success_codes, &output);
         self.check_interruption()?;
         result.map(|()| output)
+    }
+
+    /// Passes each part of the standard output that ends in `delimiter` to `on_record`.
+    pub fn read_records(
+        &self,
+        process: &mut Process,
+        delimiter: u8,
+        mut on_record: impl FnMut(&str) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let output = process.child.stdout.take().context("no pipe")?;
+        let records = BufReader::new(output).split(delimiter);
+        let (sender, receiver) = mpsc::sync_channel(1);
+        thread::spawn(move || records.map_while(Result::ok).try_for_each(|it| sender.send(it)));
+        loop {
+            self.check_interruption()?;
+            match receiver.recv_timeout(INTERRUPTION_POLL_INTERVAL) {
+                Ok(record) => on_record(&String::from_utf8_lossy(&record))?,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+        }
     }
 
     pub fn start_process(&self, command: &mut Command) -> anyhow::Result<Process> {

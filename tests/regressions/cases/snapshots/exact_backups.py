@@ -120,6 +120,10 @@ def copies_and_links_of_base():
     # As a guest does that boots from the copy.
     run_command("qemu-io", "-c", "write -P 0xee 0 4k", copy)
     assert not backups.try_restore("b", copy)
+    overlay = backups.get_path("overlay")
+    for base, is_intact in ("b.qcow2", True), ("scratch.qcow2", False):
+        run_command("qemu-img", "create", "-fqcow2", "-Fqcow2", "-b", base, overlay)
+        assert backups.try_restore("b", overlay, "--trust-references") == is_intact
     assert backups.try_export().returncode == 0
     link.unlink()
     link.symlink_to("c.qcow2")
@@ -190,13 +194,15 @@ def released_exports(version):
         check_promise(is_exact, f"the restore of {name} has {is_exact=}")
     shutil.copy(directory / "a", directory / "export.raw")
     results = [cluster.try_cli(f"volume import refused {directory}/export.raw")]
+    os.truncate(directory / "export.raw", 2 * BLOCK_SIZE)
+    results.append(cluster.try_cli(f"volume import refused {directory}/export.raw"))
     l1_offset = int.from_bytes((directory / "b").read_bytes()[40:48], "big")
     overwrite_file(directory / "b", l1_offset, bytes(512))
     results.append(cluster.try_cli(f"volume import refused {directory}/c"))
     check_promise(all(it.returncode == INVALID for it in results), f"{results=}")
 
 
-@register_case(timeout=400)
+@register_case()
 def trims_in_largest_volume():
     """Above 4 TiB, an export has subclusters."""
     cluster, directory = DevCluster(3), create_directory()
@@ -208,7 +214,7 @@ def trims_in_largest_volume():
         client.complete_requests((TRIM, it * GIB, GIB) for it in range(4400, 4499))
         client.complete_requests([(TRIM, offset + BLOCK_SIZE, 2 * BLOCK_SIZE)])
         cluster.run_cli("snapshot create disk b")
-    cluster.run_cli(f"snapshot export disk/a {directory}/a", timeout=200)
+    cluster.run_cli(f"snapshot export disk/a {directory}/a")
     cluster.run_cli(f"snapshot export disk/b {directory}/b --from a")
     sizes = [(directory / name).stat().st_size for name in "ab"]
     check_promise(sizes[1] < sizes[0] + MIB, f"the files have {sizes=}")
@@ -216,6 +222,21 @@ def trims_in_largest_volume():
     with cluster.connect_client(export="restored") as client:
         expected = data[:BLOCK_SIZE] + bytes(2 * BLOCK_SIZE) + data[-BLOCK_SIZE:]
         assert client.read(offset, len(data)) == expected
+
+
+@register_case()
+def sparse_disk_without_checksum():
+    """Neither the comparison of a base nor that of a full export reads the holes."""
+    cluster, directory = DevCluster(3), create_directory()
+    cluster.create_volume(size="1TiB", options="--allow-oversize")
+    cluster.write_block("node1")
+    for name in "ab":
+        cluster.run_cli(f"snapshot create disk {name}")
+    _, *arguments = cluster.build_command(f"snapshot export disk/a {directory}/a")
+    run_command(get_program("QVOL_011C162"), *arguments)
+    for options in f"{directory}/incremental --from a", f"{directory}/full":
+        result = cluster.try_cli(f"snapshot export disk/b {options}", timeout=60)
+        check_promise(result.returncode == 0, f"{result=}")
 
 
 @register_case()

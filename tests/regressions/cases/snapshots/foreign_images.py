@@ -83,6 +83,17 @@ def compressed_file_without_padding(compression):
 
 
 @register_case()
+def qcow_ends_before_table():
+    images = Images()
+    images.content *= 2
+    (images.directory / "source.raw").write_bytes(images.content)
+    path = images.write_image("disk.qcow", "-Oqcow")
+    assert images.try_import(path) == 0
+    os.truncate(path, path.stat().st_size - 2 * MIB - 4 * KIB)
+    assert images.try_import(path) == INVALID
+
+
+@register_case()
 def truncated_referenced_files():
     images = Images()
     base = images.write_image("base.qcow2", "-Oqcow2")

@@ -192,6 +192,9 @@ pub struct ImageRead {
     pub max_bytes: u32,
     /// If the first block of a whole copy is corrupt, the chunk says so.
     pub accepts_corrupt_block: bool,
+    /// The chunk may omit blocks that the source has lost, so the receiver trusts none of its holes.
+    #[serde(default)]
+    pub accepts_lost_blocks: bool,
 }
 
 /// Every block that is not zero, from the start of an [`ImageRead`] up to `next_block`.

@@ -2,8 +2,10 @@
 
 import time
 
-from harness.blocks import BLOCK_SIZE, MIB
+from harness.blocks import BLOCK_SIZE, MIB, build_block, flip_bit
 from harness.dev_cluster import DevCluster
+from harness.mapped_files import locate_address, read_maps
+from harness.nbd_client import WRITE
 from harness.processes import start_thread
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
@@ -15,6 +17,39 @@ COPY_SECONDS = 23
 def list_whole_copies(cluster):
     [image] = cluster.query_json("image list")
     return [copy for copy in image["copies"] if copy["is_whole"]]
+
+
+@register_case()
+def each_map_has_another_damaged_leaf():
+    cluster, indexes = DevCluster(3, {"wal_size": "4MiB"}), range(0, 8192, 2)
+    cluster.create_volume(size="64MiB")
+    with cluster.connect_client() as client:
+        client.complete_requests(
+            [(WRITE, it * BLOCK_SIZE, build_block("golden", it)) for it in indexes]
+        )
+    cluster.run_cli("snapshot create disk golden")
+    cluster.run_cli("volume clone disk/golden vm")
+    cluster.retry_cli("volume delete disk")
+    # The write-back of an idle disk starts after 3 s.
+    time.sleep(6)
+    cluster.stop_nodes(*cluster.nodes)
+    for node, block in zip(cluster.nodes.values(), (500, 1300, 2100)):
+        [image_map] = (it for it in read_maps(node.data_directory) if it.runs)
+        *_, leaf = (it for it in image_map.leaves if it.first_block <= block)
+        path, offset = locate_address(node.data_directory, leaf.address)
+        flip_bit(path, offset + BLOCK_SIZE - 1)
+    cluster.start_nodes(*cluster.nodes)
+    cluster.wait_until_healthy("vm")
+    cluster.run_cli("volume scrub vm")
+    require_condition(
+        lambda: len(cluster.search_logs("an image is damaged")) >= 3, 20, "the damage"
+    )
+    time.sleep(1)
+    is_repaired = wait_until(lambda: len(list_whole_copies(cluster)) == 3, 40)
+    check_promise(is_repaired, f"the whole copies are {list_whole_copies(cluster)}")
+    with cluster.connect_client(export="vm") as client:
+        labels = {client.read_label(it) for it in indexes}
+    check_promise(labels == {"golden"}, f"the clone has {labels}")
 
 
 @register_case()

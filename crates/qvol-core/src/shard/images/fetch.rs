@@ -33,6 +33,8 @@ const SEARCH_INTERVAL: Duration = from_millis(250);
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 /// As a learner does, a clone's disk waits this long for an intact block, and then copies it as corrupt.
 const REPAIR_WAIT: Duration = Duration::from_secs(60);
+/// The delay after a merge doubles up to this, because each one copies the whole image.
+const MAX_MERGE_DELAY: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Fetch {
@@ -59,6 +61,10 @@ pub(super) struct Fetch {
     is_in_hole: bool,
     /// From the last read of the snapshot's extents.
     data_map: DataMap,
+    /// No source could continue the recopy, so its rest takes whatever data a damaged copy has.
+    is_merging: bool,
+    merge_count: u32,
+    next_merge_at: Duration,
     search_token: u64,
     search_count: usize,
     next_search_at: Duration,
@@ -181,6 +187,15 @@ impl Fetch {
         let missing = stored.find_missing_blocks(self.repair_cursor)?;
         let mut blocks = self.window.find_gap(missing.clone(), max_sent_count)?;
         let sources = self.list_sources(context);
+        if !matches!(stored.record.stage, Stage::Recopying { .. }) {
+            self.is_merging = false;
+        } else if !self.is_merging
+            && self.failure_count >= sources.len().max(1)
+            && context.now >= self.next_merge_at
+        {
+            // Each merge starts with another source, since two may have lost the same block.
+            (self.is_merging, self.source_index) = (true, self.merge_count as usize);
+        }
         let source = *sources.get(self.source_index.checked_rem(sources.len())?)?;
         let (read_blocks, skips_hole) = match (source, self.data_map.find_data(&blocks)) {
             (ImageSource::Shard(_), _) => {
@@ -223,6 +238,7 @@ impl Fetch {
                     blocks: blocks.clone(),
                     max_bytes,
                     accepts_corrupt_block,
+                    accepts_lost_blocks: self.is_merging,
                 };
                 context.send(holder, Message::Image(ImageMessage::Read { token, read }));
             }
@@ -238,6 +254,7 @@ impl Fetch {
             tree: stored.tree,
             stage: record.stage,
             accepts_corrupt_block,
+            accepts_lost_blocks: self.is_merging,
             blocks,
             first_read_block: read_blocks.start,
             reserved_bytes: max_bytes,
@@ -349,7 +366,7 @@ impl Fetch {
             };
         };
         request.blocks.end = chunk.next_block;
-        if !matches!(request.stage, Stage::Copying { .. }) {
+        if !matches!(request.stage, Stage::Copying { .. }) && !request.accepts_lost_blocks {
             chunk.runs = fill_gaps(chunk.runs, request.blocks.clone());
         }
         request.state = RequestState::Answered(chunk);
@@ -415,6 +432,11 @@ impl Fetch {
             return;
         }
         self.failure_count = 0;
+        if is_last && std::mem::take(&mut self.is_merging) {
+            let delay = Duration::from_secs(1 << self.merge_count.min(16));
+            self.next_merge_at = context.now + delay.min(MAX_MERGE_DELAY);
+            self.merge_count += 1;
+        }
         if is_corrupt {
             tracing::error!(image = %id, block = request.blocks.start, "no holder has a block of an image intact");
             stored.add_corrupt_blocks(request.blocks.start..next_block);

@@ -92,11 +92,7 @@ struct StoredImage {
 
 impl StoredImage {
     fn new(tree: ReplicaId, record: ImageRecord, now: Duration) -> Self {
-        // A suspect tree is scrubbed at once, unless it has some.
-        let corrupt_blocks = match record.stage {
-            Stage::Suspect => RangeSet::new(),
-            _ => record.corrupt_blocks.clone(),
-        };
+        let corrupt_blocks = record.corrupt_blocks.clone();
         Self {
             tree,
             record,

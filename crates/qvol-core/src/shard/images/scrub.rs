@@ -26,13 +26,15 @@ struct ScrubJob {
     /// It runs first, and at the resync rate.
     is_urgent: bool,
     next_block: u64,
-    /// Of the blocks before `next_block`. `None` if one of them is corrupt.
-    content: Option<ImageContent>,
+    /// Of the intact blocks before `next_block`.
+    content: ImageContent,
+    has_corrupt_blocks: bool,
 }
 
 impl ScrubJob {
     fn new(image: ImageId, tree: ReplicaId, is_urgent: bool) -> Self {
-        Self { image, tree, is_urgent, next_block: 0, content: Some(ImageContent::default()) }
+        let content = ImageContent::default();
+        Self { image, tree, is_urgent, next_block: 0, content, has_corrupt_blocks: false }
     }
 }
 
@@ -74,7 +76,7 @@ impl ImageScrubber {
 
     pub fn tick(&mut self, context: &mut Context, disk: &Disk<impl Storage>) {
         for (id, stored) in &disk.images.by_id {
-            if stored.record.stage == Stage::Suspect && stored.corrupt_blocks.is_empty() {
+            if stored.record.stage == Stage::Suspect {
                 self.request_scrub(disk, *id);
             }
         }
@@ -143,15 +145,19 @@ impl ImageScrubber {
         stored.corrupt_blocks.remove(job.next_block..next_block);
         for corrupt in runs.iter().filter(|run| run.is_corrupt()) {
             stored.add_corrupt_blocks(corrupt.get_blocks());
-            job.content = None;
+            job.has_corrupt_blocks = true;
         }
-        job.content.iter_mut().for_each(|content| content.add_runs(&runs));
+        job.content.add_runs(&runs);
         job.next_block = next_block;
         if next_block < stored.get_block_count() {
             let urgent_count = self.jobs.iter().take_while(|job| job.is_urgent).count();
             return self.jobs.insert(if job.is_urgent { 0 } else { urgent_count }, job);
         }
-        let Some(content) = job.content else { return };
+        // A suspect copy cannot wait for the repair: damaged holders do not vouch for a corrupt hole.
+        if job.has_corrupt_blocks && stored.record.stage != Stage::Suspect {
+            return;
+        }
+        let content = job.content;
         if stored.record.content != Some(content) {
             tracing::error!(image = %job.image, "an image lacks its content hash; fetching it again");
             stored.record.stage = Stage::Recopying { next_block: 0 };

@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use super::chunks::{build_run, count_payload_bytes};
+use super::{
+    StoredImage,
+    chunks::{build_run, count_payload_bytes},
+};
 use crate::shard::{
     context::Context,
     disk::{Disk, QueryOwner},
@@ -31,6 +34,14 @@ struct Request {
     token: u64,
     read: ImageRead,
     received_at: Duration,
+    /// When the query started, a hole of the copy could be a lost block.
+    is_damaged: bool,
+}
+
+impl StoredImage {
+    fn count_served_blocks(&self) -> u64 {
+        if self.is_partial() { self.count_trusted_blocks() } else { self.get_block_count() }
+    }
 }
 
 impl Request {
@@ -54,7 +65,7 @@ impl Source {
         token: u64,
         read: ImageRead,
     ) {
-        let request = Request { from, token, read, received_at: context.now };
+        let request = Request { from, token, read, received_at: context.now, is_damaged: false };
         let requests = self.waiting.iter().chain(self.running.values().map(|(it, _)| it));
         let peers = BTreeSet::from_iter(requests.map(|it| it.from).chain([from]));
         if peers.len() <= MAX_PEER_COUNT
@@ -79,13 +90,15 @@ impl Source {
             let ImageRead { image, content, blocks, max_bytes, .. } = &mut request.read;
             let stored = disk.images.by_id.get(image).filter(|stored| {
                 stored.matches_content(*content)
-                    && (stored.is_partial() || blocks.start < stored.count_trusted_blocks())
+                    && (stored.is_partial() || blocks.start < stored.get_block_count())
                     && context.get_elapsed(request.received_at) < MAX_WAIT_TIME
             });
-            let Some((tree, end)) = stored.map(|it| (it.tree, it.count_trusted_blocks())) else {
+            let Some(stored) = stored else {
                 request.send_reply(context, None);
                 continue;
             };
+            let (tree, end) = (stored.tree, stored.count_served_blocks());
+            request.is_damaged = stored.count_trusted_blocks() < end;
             let available_at = throttle.get_available_time(Direction::Outbound);
             let is_ready = blocks.start < end && self.running.len() < concurrency as usize;
             if !is_ready || available_at > context.now {
@@ -113,20 +126,34 @@ impl Source {
     ) {
         let Some((request, tree)) = self.running.remove(&key) else { return };
         let ImageRead { image, blocks, max_bytes, accepts_corrupt_block, .. } = &request.read;
-        let stored = (disk.images.by_id.get_mut(image))
-            .filter(|stored| stored.tree == tree && blocks.end <= stored.count_trusted_blocks());
+        let stored = disk.images.by_id.get_mut(image).filter(|stored| stored.tree == tree);
         let (Some(stored), Ok(QueryResult::Changes { mut runs, mut next_block })) =
             (stored, result)
         else {
             throttle.settle_chunk(Direction::Outbound, context.now, *max_bytes, 0);
             return request.send_reply(context, None);
         };
-        // The chunk ends before a corrupt block, which the receiver then gets from another holder.
+        let is_damaged = request.is_damaged || stored.count_trusted_blocks() < blocks.end;
+        let mut first_missing_block = next_block;
         for corrupt in runs.iter().filter(|run| run.is_corrupt()) {
             stored.add_corrupt_blocks(corrupt.get_blocks());
-            next_block = next_block.min(corrupt.first_block);
+            first_missing_block = first_missing_block.min(corrupt.first_block);
         }
-        if next_block == blocks.start && *accepts_corrupt_block && !stored.is_partial() {
+        if is_damaged {
+            let data = runs.iter().filter(|run| run.get_data().is_some());
+            first_missing_block = data.fold(blocks.start, |end, run| {
+                if run.first_block == end { run.get_blocks().end } else { end }
+            });
+        }
+        // The chunk ends before a block that may be lost, which the receiver then gets from another holder.
+        if !request.read.accepts_lost_blocks {
+            next_block = first_missing_block;
+        }
+        if next_block == blocks.start
+            && *accepts_corrupt_block
+            && !stored.is_partial()
+            && !is_damaged
+        {
             next_block = runs.first().map_or(next_block, |run| run.get_blocks().end);
             runs = vec![build_run(blocks.start..next_block, BlockContent::Corrupt)];
         } else {

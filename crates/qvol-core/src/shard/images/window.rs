@@ -24,6 +24,7 @@ pub(super) struct ChunkRequest {
     /// At the time of the request.
     pub stage: Stage,
     pub accepts_corrupt_block: bool,
+    pub accepts_lost_blocks: bool,
     /// Once it is answered, only those that the answer covers.
     pub blocks: Range<u64>,
     /// The earlier ones of `blocks` are a hole of the snapshot.

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{
+    Stage,
     fetch::Fetch,
     retention::{Retention, list_named_images},
     scrub::ImageScrubber,
@@ -68,7 +69,8 @@ impl ImageWorker {
             }
         }
         self.fetches.retain(|id, fetch| match images.get(id) {
-            Some(stored) if !stored.needs_blocks() => false,
+            // The scrub may start another recopy, for which the delay between merges must hold.
+            Some(stored) if !stored.needs_blocks() => stored.record.stage == Stage::Suspect,
             Some(stored) if stored.fetches_without_order() => true,
             _ => fetch.is_ordered(context),
         });

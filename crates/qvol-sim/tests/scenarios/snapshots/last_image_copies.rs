@@ -99,6 +99,29 @@ fn copies_that_have_each_lost_another_block_serve_all_of_them() {
     });
 }
 
+#[test]
+fn damaged_copies_repair_each_other_if_one_has_each_block() {
+    for lost_blocks in [[X, Y, Z], [Y, Y, Z], [Y, Z, Y], [Z, Y, Y]] {
+        run_clone_scenario(|cluster, Fixture { image, values, writer }| {
+            release_volume(cluster, CLONE, writer);
+            let fetches =
+                cluster.intercept(Action::Drop, ANY, ANY, |it| matches!(it, Message::Image(_)));
+            for (node, block) in [A, B, C].into_iter().zip(lost_blocks) {
+                let tree = cluster.find_image_tree(node, image.get_id()).unwrap();
+                cluster.drop_image_block(tree, block);
+            }
+            scrub_clone(cluster);
+            assert!(![A, B, C].iter().any(|node| cluster.has_image(*node, &image)));
+            cluster.remove_rules(&[fetches]);
+            cluster.run_until(3 * TIMEOUT, |world| {
+                [A, B, C].iter().all(|node| world.has_image(*node, &image))
+            });
+            let reader = cluster.add_pinned_client(A, CLONE);
+            assert_eq!([X, Y, Z].map(|block| cluster.read(reader, block)), values);
+        });
+    }
+}
+
 fn scrub_clone(cluster: &mut Cluster) {
     let id = cluster.get_volume(CLONE).id;
     for node in [A, B, C] {

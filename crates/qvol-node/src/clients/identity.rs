@@ -7,6 +7,7 @@ use std::{
         fd::{AsFd, OwnedFd},
         unix::fs::MetadataExt,
     },
+    path::Path,
 };
 
 use nix::sys::socket::{
@@ -14,6 +15,7 @@ use nix::sys::socket::{
     sockopt::{PeerCredentials, PeerPidfd},
 };
 use qvol_core::{ClientId, ClientState, NamespacedPid, Peer, ProcessId};
+use qvol_transport::durable_files;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::Errno,
@@ -27,6 +29,9 @@ const MAX_WATCHED_COUNT: usize = 1024;
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// The kernel's `PROC_PID_INIT_INO`.
 const INITIAL_PID_NAMESPACE: u64 = 0xEFFF_FFFC;
+const BOOT_ID_FILE: &str = "boot-ids";
+/// A record from an earlier boot than these outlasts it until a handover.
+const MAX_BOOT_ID_COUNT: usize = 16;
 
 /// The processes that have certainly ended once the boot id has changed.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +63,8 @@ impl BootScope {
 pub struct ProcessTable {
     boot_id: String,
     pub boot_scope: BootScope,
+    /// The kernel's boot ids that this node has seen from a container. `None` without a state directory.
+    kernel_boot_ids: Option<Vec<String>>,
     pid_namespace: u64,
     /// Whether `/proc` shows true start times, under the pids of `pid_namespace`.
     is_procfs_usable: bool,
@@ -67,7 +74,7 @@ pub struct ProcessTable {
 }
 
 impl ProcessTable {
-    pub fn open() -> io::Result<Self> {
+    pub fn open(cache_directory: Option<&Path>) -> io::Result<Self> {
         let status = fs::read_to_string("/proc/self/status")?;
         // An outer namespace's `/proc` lists one pid for each level.
         let is_own_procfs = (status.lines().find_map(|line| line.strip_prefix("NSpid:")))
@@ -77,13 +84,41 @@ impl ProcessTable {
         let is_time_shifted =
             offsets.lines().any(|line| line.split_whitespace().skip(1).any(|value| value != "0"));
         let is_on_procfs = rustix::fs::statfs(BOOT_ID_PATH)?.f_type == rustix::fs::PROC_SUPER_MAGIC;
-        Ok(Self {
+        let mut table = Self {
             boot_id: fs::read_to_string(BOOT_ID_PATH)?.trim().to_owned(),
             boot_scope: if is_on_procfs { BootScope::Kernel } else { BootScope::Container },
             pid_namespace: fs::metadata("/proc/self/ns/pid")?.ino(),
             is_procfs_usable: is_own_procfs && !is_time_shifted,
             watched: BTreeMap::new(),
-        })
+            kernel_boot_ids: None,
+        };
+        table.kernel_boot_ids =
+            cache_directory.map(|it| table.load_boot_ids(&it.join(BOOT_ID_FILE)));
+        Ok(table)
+    }
+
+    /// Adds the present one, if it is the kernel's and a client can be outside the pid namespace.
+    fn load_boot_ids(&self, path: &Path) -> Vec<String> {
+        let text = fs::read_to_string(path).unwrap_or_default();
+        let mut boot_ids = Vec::from_iter(text.lines().take(MAX_BOOT_ID_COUNT).map(str::to_owned));
+        if matches!(self.boot_scope, BootScope::Kernel)
+            && self.pid_namespace != INITIAL_PID_NAMESPACE
+            && !boot_ids.contains(&self.boot_id)
+        {
+            boot_ids.insert(0, self.boot_id.clone());
+            if let Err(error) = durable_files::write_atomically(path, boot_ids.join("\n"), 0o600) {
+                tracing::warn!(path = %path.display(), %error, "cannot save the boot id");
+            }
+        }
+        boot_ids
+    }
+
+    /// Whether `process`, which has another boot id, has ended with that boot.
+    fn has_boot_ended(&self, process: &ProcessId) -> bool {
+        // Earlier releases recorded a process outside a container under the container's boot id.
+        let is_boot_id_valid = process.pid.is_some()
+            || self.kernel_boot_ids.as_ref().is_none_or(|ids| ids.contains(&process.boot_id));
+        self.boot_scope.contains(process) && is_boot_id_valid
     }
 
     /// Returns the process that connected the Unix socket `socket`.
@@ -117,7 +152,7 @@ impl ProcessTable {
     /// Returns the state of a `client` that has no connection.
     pub fn get_state(&self, client: &ClientId) -> ClientState {
         if client.get_boot_id().is_some_and(|boot_id| boot_id != self.boot_id)
-            && client.get_process().is_none_or(|process| self.boot_scope.contains(process))
+            && client.get_process().is_none_or(|process| self.has_boot_ended(process))
         {
             ClientState::OtherBoot
         } else if client.get_process().is_some_and(|process| self.is_dead(process)) {
@@ -209,7 +244,7 @@ mod tests {
 
     #[test]
     fn a_live_process_is_dead_only_if_it_reuses_the_pid() {
-        let mut table = ProcessTable::open().unwrap();
+        let mut table = ProcessTable::open(None).unwrap();
         let own = identify_self(&mut table);
         assert_eq!(own.pid.unwrap().number, std::process::id());
         assert!(!is_dead(&table, own.clone()));
@@ -222,7 +257,7 @@ mod tests {
 
     #[test]
     fn a_containers_boot_id_ends_only_the_processes_of_a_container() {
-        let mut table = ProcessTable::open().unwrap();
+        let mut table = ProcessTable::open(None).unwrap();
         for (attributes, is_contained) in
             [("inode=4", false), ("pid=1,ns=4026531836", false), ("pid=1,ns=2", true)]
         {
@@ -236,8 +271,22 @@ mod tests {
     }
 
     #[test]
+    fn a_reboot_ends_a_process_outside_the_namespace_only_under_a_saved_boot_id() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut table = ProcessTable::open(None).unwrap();
+        (table.pid_namespace, table.boot_scope) = (2, BootScope::Kernel);
+        for boot_id in ["first", "second"] {
+            table.boot_id = boot_id.into();
+            table.kernel_boot_ids = Some(table.load_boot_ids(&directory.path().join(BOOT_ID_FILE)));
+        }
+        let get_state = |text: &str| table.get_state(&text.parse().unwrap());
+        assert_eq!(get_state("vm@first/process,inode=4"), ClientState::OtherBoot);
+        assert_eq!(get_state("vm@container/process,inode=4"), ClientState::Unknown);
+    }
+
+    #[test]
     fn an_exit_is_proven_only_by_a_pidfd_or_by_a_pid_of_this_namespace() {
-        let mut table = ProcessTable::open().unwrap();
+        let mut table = ProcessTable::open(None).unwrap();
         let mut child = Command::new("true").spawn().unwrap();
         let pidfd = pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).unwrap();
         let pid = NamespacedPid { namespace: table.pid_namespace, number: child.id() };

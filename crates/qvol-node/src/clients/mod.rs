@@ -121,7 +121,7 @@ impl Clients {
         connection_path: Option<PathBuf>,
         registry: &Registry,
     ) -> io::Result<Self> {
-        let processes = ProcessTable::open()?;
+        let processes = ProcessTable::open(connection_path.as_deref().and_then(|it| it.parent()))?;
         let mut clients = Self {
             registry: registry.try_clone()?,
             listeners: Vec::new(),

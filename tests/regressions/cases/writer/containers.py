@@ -35,10 +35,10 @@ def restart_container(cluster, has_own_boot_id):
     start_container(cluster, has_own_boot_id)
 
 
-def start_site():
-    cluster = start_cluster()
+def start_site(program="QVOL", has_own_boot_id=False):
+    cluster = start_cluster(program=program)
     cluster.stop_nodes("node4")
-    start_container(cluster, has_own_boot_id=False)
+    start_container(cluster, has_own_boot_id)
     guest = start_guest(cluster, "node4", "unix")
     check_io(guest, "aio_write -P 1 0 4k")
     return cluster, guest, get_export(guest.disk_arguments)
@@ -53,6 +53,16 @@ def own_boot_id_ends_no_guest():
     check_refusal(cluster, "node4", "unix", export, "bind-mount the host's")
     restart_container(cluster, has_own_boot_id=False)
     check_io(guest, "aio_read -P 1 0 4k", "aio_write 0 4k")
+
+
+@register_case()
+def kernel_boot_id_after_upgrade():
+    """The earlier release has recorded the idle guest under the container's boot id."""
+    cluster, _, export = start_site("QVOL_011C162", has_own_boot_id=True)
+    for node in ("node1", "node2", "node3"):
+        cluster.upgrade_nodes(node)
+    restart_container(cluster, has_own_boot_id=False)
+    check_refusal(cluster, "node1", "unix", export)
 
 
 @register_case()

@@ -78,7 +78,7 @@ impl Connections {
         let Some(connection) = self.connections.remove(&id) else { return };
         let has_claim = connection.has_sent_write && !connection.may_write();
         let NumberedConnection { client, tag, .. } = &connection.identity;
-        if connection.has_sent_write && tag.is_some() {
+        if connection.has_sent_write && connection.has_held_role && tag.is_some() {
             // The other connections of its tag belong to the same writer, which has not left.
             let others = self.connections.values_mut().filter(|it| !it.is_opening());
             for other in

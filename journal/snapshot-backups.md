@@ -38,7 +38,7 @@ QEMU still writes every export, and reads every other image.
 ## Unfinished imports
 
 Volumes cannot be renamed, and a new config field would change the protocol. A reserved snapshot name serves as the mark: it is replicated, and deleting it is one
-compare-and-swap. The volume has 512 bytes until it is marked, so a kill before that leaves nothing that resembles the image. A repeated import starts over, because nothing
+compare-and-swap. The first config has it, with an id that the importer chooses, and by which that recognizes its own volume. A repeated import starts over, because nothing
 proves that the file is unchanged.
 
 ## A wrong test

@@ -310,6 +310,7 @@ async fn clone_snapshot(
             allow_oversize: true,
             nodes: nodes.clone(),
             tenant: None,
+            import_marker: None,
         };
         outcomes =
             service.create_volumes(request, scope, tenant, Some((image.into(), sample))).await?;

@@ -51,6 +51,7 @@ impl Service {
             nodes: nodes.clone(),
             image: image.clone(),
             tenant,
+            import_marker: request.import_marker,
             sampled_hosts: sampled_hosts.clone(),
         });
         // A name that the tenant has fails by itself, as `--if-not-exists` expects, unless a

@@ -462,6 +462,11 @@ pub struct CreateRequest {
     /// The tenant that owns the volumes. A tenant's certificate implies its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<String>,
+    /// For `qvol volume import`, with a chosen name: the id of the snapshot that marks the volume as
+    /// unfinished.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub import_marker: Option<qvol_core::SnapshotId>,
 }
 
 /// The outcome for one name of a [`CreateRequest`].

@@ -23,6 +23,9 @@ pub struct VolumeSpec {
     pub image: Option<Arc<Image>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant: Option<TenantId>,
+    /// For a chosen name: the id of the [`qvol_core::IMPORT_MARKER`] that the volume starts with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub import_marker: Option<qvol_core::SnapshotId>,
     /// For a generated name: the hosts to ask first, including `nodes`. All hosts are asked only if
     /// these cannot hold the volume in as many racks as they have.
     #[serde(skip)]

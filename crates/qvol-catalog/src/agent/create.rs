@@ -315,6 +315,9 @@ pub(super) async fn activate_volume(
     let mut config = build_first_config(spec, spec.name.clone(), volume, members);
     config.created_unix_time = intent.unix_time;
     config.predecessors = intent.predecessors.clone();
+    if let Some(id) = spec.import_marker {
+        config.add_import_marker(id);
+    }
     let missing_count = activate_replicas(context, &config).await;
     let location = VolumeLocation::from(&config);
     let record = match context.io.call_volume(&location, VolumeCall::GetStatus).await {

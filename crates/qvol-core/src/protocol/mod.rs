@@ -7,6 +7,7 @@ pub(crate) mod elapsed;
 pub(crate) mod endpoint;
 pub(crate) mod history;
 pub(crate) mod images;
+mod import_marker;
 pub(crate) mod limits;
 pub(crate) mod message;
 mod message_bounds;

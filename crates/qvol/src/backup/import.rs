@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use qvol_admin::{
-    ApiError, Client, Endpoint, ErrorKind, ResizeRequest, SnapshotReport, SnapshotRequest,
-    VolumeVersion, has_unfinished_import,
+    ApiError, Client, CreateRequest, Endpoint, ErrorKind, ResizeRequest, SnapshotReport,
+    SnapshotRequest, VolumeVersion, has_unfinished_import,
 };
-use qvol_core::{IMPORT_MARKER, VolumeSelector};
+use qvol_core::{IMPORT_MARKER, SnapshotId, VolumeSelector};
 use serde_json::json;
 
 use super::{
@@ -23,7 +23,7 @@ use crate::{
     config::Config,
 };
 
-/// The volume has this size until it has its marker, so that it never passes for the image.
+/// The volume starts with this size, so that its marker counts towards no quota.
 const SECTOR_BYTES: u64 = 512;
 
 #[derive(clap::Args)]
@@ -135,7 +135,8 @@ impl ImportArgs {
     /// Replaces what an interrupted import has left, and returns the marker.
     fn create_marked_volume(&self, client: &Client) -> anyhow::Result<SnapshotReport> {
         let selector = VolumeSelector::from(self.name.as_str());
-        if let Err(error) = self.create_volume(client) {
+        let marker_id = SnapshotId(fastrand::u64(..));
+        if let Err(error) = self.create_volume(client, marker_id) {
             let existing = client.get_selected_volume(&selector);
             let (ErrorKind::Refused, Ok(existing)) = (error.kind, existing) else {
                 return Err(error.into());
@@ -147,20 +148,30 @@ impl ImportArgs {
                     && (is_blank || has_unfinished_import(&version.snapshots))
             };
             client.delete_volume_if(&selector, is_remainder)?;
-            self.create_volume(client)?;
+            self.create_volume(client, marker_id)?;
         }
-        let request = SnapshotRequest { name: IMPORT_MARKER.into(), if_not_exists: false };
         let volume = client.pin_volume(&selector)?;
+        let mut snapshots = client.get_confirmed_version(&volume)?.snapshots;
+        if let Some(marker) = snapshots.pop_if(|snapshot| snapshot.id == marker_id) {
+            return Ok(marker);
+        }
         // A concurrent import may have replaced the volume, and even finished.
         if client.get_selected_volume(&volume)?.size_bytes != SECTOR_BYTES {
             return Err(ApiError::refused("another import has taken the name").into());
         }
+        // During an upgrade, an earlier release may have created it unmarked. Another marker refuses this one.
+        let request = SnapshotRequest { name: IMPORT_MARKER.into(), if_not_exists: false };
         Ok(client.create_snapshot(&volume, &request)?)
     }
 
-    fn create_volume(&self, client: &Client) -> Result<(), ApiError> {
+    fn create_volume(&self, client: &Client, marker_id: SnapshotId) -> Result<(), ApiError> {
         let request = self.placement.build_request(std::slice::from_ref(&self.name), SECTOR_BYTES);
-        let outcomes = client.create_volumes(&request)?;
+        let marked = CreateRequest { import_marker: Some(marker_id), ..request.clone() };
+        let outcomes = match client.create_volumes(&marked) {
+            // The node has yet to be upgraded.
+            Err(error) if error.kind == ErrorKind::Invalid => client.create_volumes(&request),
+            result => result,
+        }?;
         outcomes.into_iter().find_map(|outcome| outcome.error).map_or(Ok(()), Err)
     }
 }

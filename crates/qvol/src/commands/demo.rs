@@ -166,6 +166,7 @@ impl Demo {
     fn create_volumes(&self) -> anyhow::Result<()> {
         let request = CreateRequest {
             tenant: None,
+            import_marker: None,
             allow_oversize: false,
             generate_names: false,
             names: VOLUME_NAMES.map(String::from).into(),

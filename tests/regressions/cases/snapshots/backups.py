@@ -6,6 +6,7 @@ import signal
 
 from harness.blocks import BLOCK_SIZE, MIB
 from harness.dev_cluster import DevCluster
+from harness.nbd_client import HandshakeRefused
 from harness.processes import create_directory, run_command
 from harness.snapshots import ModelledVolume, read_export
 from harness.verdicts import check_promise, register_case, require_condition
@@ -160,6 +161,37 @@ def interrupted_export():
     volume.delete_snapshot("new")
     assert process.wait() == 1
     assert [it.name for it in directory.iterdir()] == ["old"]
+
+
+@register_case()
+def client_waits_for_import():
+    """As a launcher does that starts its guest as soon as the export opens."""
+    cluster, path = DevCluster(3), create_directory() / "image.raw"
+    path.write_bytes(os.urandom(MIB))
+    for index in range(5):
+        process, content = cluster.start_cli(f"volume import disk{index} {path}"), None
+        while content is None:
+            try:
+                content = read_export(cluster, f"disk{index}")
+            except HandshakeRefused:
+                assert not process.poll()
+        check_promise(content == path.read_bytes(), f"it read {len(content)} bytes")
+        assert process.wait() == 0
+
+
+@register_case()
+def concurrent_imports_of_one_name():
+    cluster, directory = DevCluster(3), create_directory()
+    paths = [directory / f"{index}.raw" for index in range(3)]
+    for path in paths:
+        path.write_bytes(os.urandom(MIB))
+    for name in "abcde":
+        processes = [cluster.start_cli(f"volume import {name} {it}") for it in paths]
+        for path in [
+            it for it, process in zip(paths, processes) if process.wait() == 0
+        ]:
+            is_exact = read_export(cluster, name) == path.read_bytes()
+            check_promise(is_exact, f"the import of {path.name} has {is_exact=}")
 
 
 @register_case()

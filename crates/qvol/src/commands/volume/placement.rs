@@ -24,6 +24,7 @@ impl PlacementArgs {
             allow_oversize: self.allow_oversize,
             nodes: self.nodes.clone(),
             tenant: self.tenant.clone(),
+            import_marker: None,
         }
     }
 }

@@ -45,7 +45,7 @@ fn select_hosts(catalog: &CatalogCopy, selection: &HostSelection) -> ApiResult<V
 }
 
 /// Asks `nodes`, the hosts between which they relay, and those of the volumes that depend on them.
-/// Only if one of `nodes` cannot list its replicas does it ask all hosts.
+/// Only if one of `nodes` cannot list its replicas or its relays does it ask all hosts.
 async fn survey_dependents(
     service: &Service,
     catalog: CatalogCopy,
@@ -53,11 +53,13 @@ async fn survey_dependents(
 ) -> ApiResult<Survey> {
     let cluster = &service.cluster;
     let mut survey = cluster.survey_hosts(catalog, nodes).await;
-    if !nodes.iter().all(|node| survey.has_listed_replicas(*node)) {
+    if !nodes.iter().all(|node| survey.has_listed_replicas(*node))
+        || survey.answers.values().any(|host| host.relayed_nodes.is_none())
+    {
         return survey_all_volumes(service, nodes).await;
     }
     let mut asked = BTreeSet::from_iter(nodes.iter().copied());
-    let relayed = survey.answers.values().flat_map(|host| &host.relayed_nodes);
+    let relayed = survey.answers.values().flat_map(|host| &host.relayed_nodes).flatten();
     let mut next = BTreeSet::from_iter(relayed.copied());
     loop {
         let paths = PathFaults::new(&survey);

@@ -51,9 +51,9 @@ pub struct HostStatus {
     /// The standalone frontends whose rendezvous host this is, or was.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub frontends: Vec<ReportedFrontend>,
-    /// The nodes between which this host relays.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub relayed_nodes: Vec<NodeId>,
+    /// The nodes between which this host relays. `None` from a build that does not say.
+    #[serde(default)]
+    pub relayed_nodes: Option<Vec<NodeId>>,
 }
 
 /// What a standalone frontend says about itself. Nothing verifies it.

@@ -77,7 +77,7 @@ impl Fleet {
                 certificate_expiries: Vec::new(),
                 vm_names: Vec::new(),
                 frontends: Vec::new(),
-                relayed_nodes: Vec::new(),
+                relayed_nodes: Some(Vec::new()),
                 counters: Counters::default(),
             };
             (get_node_id(index), status)

@@ -166,8 +166,10 @@ fn stop_of_the_relay_between_two_voters_is_refused() {
     fleet.get_controller("vm").members[2].state = MemberState::Unreachable;
     let fault = qvol_core::paths::PathFault { peer: get_node_id(2), relay: Some(get_node_id(4)) };
     fleet.get_host(1).path_faults.push(fault);
-    fleet.get_host(4).relayed_nodes = vec![get_node_id(1), get_node_id(2)];
+    fleet.get_host(4).relayed_nodes = Some(vec![get_node_id(1), get_node_id(2)]);
     let server = TestServer::start(fleet);
+    assert_eq!(list_blockers(&server, &["host4"], None), ["vm"]);
+    server.lock_fleet().get_host(4).relayed_nodes = None;
     assert_eq!(list_blockers(&server, &["host4"], None), ["vm"]);
     assert!(list_blockers(&server, &["host0"], None).is_empty());
 }

@@ -108,7 +108,7 @@ impl Gateway {
             path_faults: self.context.path_faults.to_vec(),
             unix_time: context.unix_time.wrapping_add_signed(self.clock_step_seconds),
             certificate_expiries: self.certificate_expiries.clone(),
-            relayed_nodes: self.relayed_nodes.clone(),
+            relayed_nodes: Some(self.relayed_nodes.clone()),
             vm_names: self.vm_names.clone(),
             frontends: self.frontend_statuses.list_frontends(context.now),
             incompatible_peers: self.incompatible_peers.clone(),

@@ -10,6 +10,6 @@
 
 **Cost.** Beside two running surveys, a report waits for one of them to end.
 
-**Left.** Under a quota, a tenant's creates still run one at a time, so one with a generated name waits behind those that wait for the store.
+**Left.** Under a quota, a tenant's creates still run one at a time, so one with a generated name waits behind those that wait for the store. The expected failure `tenant_requests.generated_name_under_a_quota_without_store` shows that.
 
 **Tests.** `tenant_requests.handover_beside_creates_without_store`, `tenant_requests.handovers_beside_dead_host`, and `concurrent_reports_share_their_surveys` in `qvol-admin`.

@@ -80,3 +80,22 @@ def quota_counts_a_volume_whose_hosts_are_down():
         "volume create second --size 8MiB --tenant red", via="node1"
     )
     check_promise("exceed its quota" in result.text, result.text)
+
+
+@register_case()
+def generated_name_under_a_quota_without_store():
+    cluster, call_api = start_cluster()
+    cluster.run_cli("tenant set red --quota 1TiB")
+    cluster.run_cli("dev store stall")
+    request = {"size_bytes": 1 << 20}
+    for index in range(2):
+        start_thread(
+            call_api, "POST", "/v1/volumes", {**request, "names": [f"n{index}"]}
+        )
+    time.sleep(1)
+
+    def create_volume():
+        generated = {**request, "names": ["job"], "generate_names": True}
+        assert call_api("POST", "/v1/volumes", generated) == 200
+
+    check_duration(create_volume, 10)

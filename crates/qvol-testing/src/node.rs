@@ -47,8 +47,9 @@ impl<S: Storage> Node<S> {
         };
         let slots = if matches!(role, Role::Host(_)) { vec![slot] } else { Vec::new() };
         let gateway_options = GatewayOptions {
+            // Only a known machine's new boot id ends its guests' roles.
+            machine: qvol_core::MachineId(role.get_id().0),
             role,
-            machine: Default::default(),
             settings,
             seed,
             start_time,

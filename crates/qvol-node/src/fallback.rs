@@ -7,6 +7,7 @@ use std::{
     hash::{BuildHasher, RandomState},
     io,
     net::TcpListener,
+    sync::mpsc,
     thread,
     time::SystemTime,
 };
@@ -14,7 +15,7 @@ use std::{
 use qvol_core::{CatalogCopy, GatewayOptions, Role};
 use qvol_transport::LinkOptions;
 
-use crate::{Host, NbdOptions, Options};
+use crate::{Handle, Host, NbdOptions, Options};
 
 pub struct FallbackFrontend {
     options: Options,
@@ -52,8 +53,8 @@ impl FallbackFrontend {
         self.options.nbd.tcp_listener = listener.try_clone().ok();
     }
 
-    /// The frontend runs until the process exits.
-    pub fn start(mut self, catalog: CatalogCopy) {
+    /// The frontend runs until the process exits. Returns its handle, unless it cannot start.
+    pub fn start(mut self, catalog: CatalogCopy) -> Option<Handle> {
         tracing::error!(
             "a newer process has this name, so the NBD clients reconnect to a frontend with another \
              id; stop one of the two processes"
@@ -63,7 +64,12 @@ impl FallbackFrontend {
         let log_error = |error: io::Error| {
             tracing::error!(%error, "the fallback frontend has stopped; restart this process");
         };
-        let run_frontend = move || Host::new(self.options).and_then(Host::run).map_err(log_error);
+        let (sender, receiver) = mpsc::sync_channel(1);
+        let run_frontend = move || {
+            let host = Host::new(self.options).inspect(|host| _ = sender.send(host.get_handle()));
+            host.and_then(Host::run).map_err(log_error)
+        };
         _ = thread::Builder::new().name("fallback".into()).spawn(run_frontend).map_err(log_error);
+        receiver.recv().ok()
     }
 }

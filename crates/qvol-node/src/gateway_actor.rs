@@ -40,6 +40,8 @@ pub(crate) struct GatewayActor {
     catalog_writer: Option<CatalogWriter>,
     /// `None` once it has started.
     fallback: Option<FallbackFrontend>,
+    /// From then on, a listener that opens late is the fallback's.
+    fallback_handle: Option<crate::Handle>,
     /// The catalog whose addresses the links have.
     linked_catalog: CatalogCopy,
     has_requests: bool,
@@ -81,6 +83,7 @@ impl GatewayActor {
             callbacks: Slab::new(),
             catalog_writer: catalog_path.map(CatalogWriter::start).transpose()?,
             fallback: Some(fallback),
+            fallback_handle: None,
             linked_catalog: CatalogCopy::default(),
             has_requests: true,
             poll_deadline: Duration::ZERO,
@@ -143,7 +146,9 @@ impl GatewayActor {
         if let Some(expiries) = requests.certificate_expiries {
             self.gateway.set_certificate_expiries(expiries);
         }
-        if let Some(listener) = requests.nbd_listener {
+        if let Some(fallback) = &self.fallback_handle {
+            requests.nbd_listener.into_iter().for_each(|it| fallback.add_nbd_listener(it));
+        } else if let Some(listener) = requests.nbd_listener {
             if let Some(fallback) = &mut self.fallback {
                 fallback.share_tcp_listener(&listener);
             }
@@ -242,7 +247,7 @@ impl GatewayActor {
         self.handle.0.set_duplicate(router.is_refused_as_duplicate(instant));
         if let Some(fallback) = self.fallback.take_if(|_| router.was_refused_as_duplicate()) {
             self.clients.stop_serving(&mut self.gateway);
-            fallback.start(self.gateway.get_catalog().clone());
+            self.fallback_handle = fallback.start(self.gateway.get_catalog().clone());
         }
         if let Some(writer) = &mut self.catalog_writer {
             writer.save_if_due(now, self.gateway.get_catalog());

@@ -1,10 +1,12 @@
 """The boot of a moved host's old machine does not disqualify the replicas that moved."""
 
 import signal
+import socket
 import time
 
 from harness.deployment import Deployment
 from harness.guest import Guest
+from harness.nbd_client import NbdClient
 from harness.network import set_firewall_rules
 from harness.processes import read_log, run_command
 from harness.verdicts import check_promise, register_case, wait_until
@@ -126,3 +128,24 @@ def host_moved_as_disk_image():
     time.sleep(10)
     cluster.stop_nodes("node4")
     check_moved_replica(cluster)
+
+
+@register_case()
+def old_machine_opens_its_nbd_port_late():
+    """The hosts refuse it as a duplicate while another program still has the port."""
+    cluster = Deployment(4, {"nbd_allowed_networks": ["127.0.0.0/8"]})
+    cluster.create_volume()
+    cluster.write_block("node1")
+    cluster.stop_nodes("node4")
+    copy_host(cluster)
+    address = cluster.get_tcp_address("node4")
+    with socket.create_server(address):
+        cluster.start_nodes("node4")
+        assert wait_until(lambda: "a newer process has" in read_log("node4"), 30)
+    command = ["ss", "-Htln", "sport", "=", str(address[1])]
+    assert wait_until(lambda: run_command(*command).stdout, 10)
+    try:
+        label = NbdClient(address, "disk", 15).read_label(0)
+    except OSError as error:
+        label = repr(error)
+    check_promise(label == "data", f"a TCP client got {label}")

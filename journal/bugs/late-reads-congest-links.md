@@ -19,5 +19,7 @@ The longest wait, in one run each on a busy machine. Each row includes those abo
 | No hedge between two backlogs | 7.4 s | 5.0 s | 15.9 s |
 | 512 KiB of hedges for each member, instead of 1 MiB | 6.2 s | 4.0 s | 13.2 s |
 
+- **The first fix caused two stalls,** which another independent model-run test found. 256 queued reads left a paused member 8 at a time, in 32 round trips, so the limit now grows while the late member answers nothing
+  (`deep_hedges.member_is_paused`). And a backlog's samples never expired, so a read stayed on a hung disk for up to 0.6 s (`an_earlier_backlog_does_not_keep_a_read_…`).
 - **Left.** The first seconds of a congestion still carry hedges, until the estimates have risen. In the simulator the waits then fall to the data's own time. Image chunks, retained replicas' reads and host calls still repeat on timers.
-- **Cost.** A query that is lost while its link stays up is repeated after 2 s, not 0.5 s, if the other members cannot answer it. A deep queue leaves a hung member 8 reads at a time.
+- **Cost.** A query that is lost while its link stays up is repeated after 2 s, not 0.5 s, if the other members cannot answer it.

@@ -284,3 +284,27 @@ fn a_late_read_does_not_restart_when_a_reader_connects() {
     cluster.run_until(TIMEOUT, |world| world.get_pending_count(client) == 0);
     cluster.check_no_request_failed();
 }
+
+#[test]
+fn an_earlier_backlog_does_not_keep_a_read_at_a_member_that_answers_other_volumes() {
+    for member in [A, B, C] {
+        let mut cluster = Cluster::new(build_options(), 1 << 20);
+        let mut guests = Guest::start_all(&mut cluster, 1 << 20, &[E, E]);
+        let latency = cluster.link_conditions.latency;
+        cluster.link_conditions.latency[qvol_core::Channel::Data as usize] = from_millis(25);
+        cluster.read(guests[0].client, X);
+        cluster.run_for(from_millis(500));
+        cluster.link_conditions.latency = latency;
+        cluster.run_for(from_millis(5000));
+        guests[1].load = Some(Load::random(Access::Read, 4096, 1));
+        run_guests(&mut cluster, &mut guests, from_millis(20));
+        let volume = cluster.get_volume(guests[0].volume).id;
+        cluster.intercept(Action::Hold, &[member], ANY, move |message| {
+            matches!(message, Message::FromReplica(address, qvol_core::ReplicaReply::QueryResult { .. }) if address.volume == volume)
+        });
+        guests[0].load = guests[1].load;
+        let period = run_guests(&mut cluster, &mut guests, from_millis(200));
+        let longest_wait = guests[0].list_latencies(&cluster, &period).into_iter().max().unwrap();
+        assert!(longest_wait < from_millis(25), "n{member}: {longest_wait:?}");
+    }
+}

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::read::Read;
 use crate::{
-    Member,
+    Member, NodeId, ReplicaId,
     context::Context,
     flow::Exchange,
     gateway::controller::{
@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A burst of reads is late before any answer has shown its latency, and hedges add to an overload.
-/// So only 512 KiB of them is in flight to each member.
+/// So only 512 KiB of them is in flight to each member at first.
 const MAX_HEDGED_BLOCKS: u64 = 128;
 /// A small read costs a disk about as much as one of this size.
 const MIN_HEDGE_BLOCKS: u64 = 16;
@@ -41,6 +41,9 @@ pub(super) struct Hedging {
     requests: BTreeMap<(u64, Member), Request>,
     /// The token and the time of each member's last reply to one of those.
     late_replies: BTreeMap<Member, (u64, Duration)>,
+    /// Added to the limit on hedges. As in TCP's slow start, it grows with each hedge that is
+    /// answered while the late member answers nothing.
+    extra_hedged_blocks: u64,
 }
 
 /// A request that has waited this long may be lost, so it limits no hedge, and is repeated.
@@ -65,10 +68,23 @@ impl Hedging {
             self.requests.remove(&(token, member)).map(|request| {
                 let start_time = self.get_wait_start(token, member, request.sent_at);
                 self.late_replies.insert(member, (token, context.now));
+                self.extra_hedged_blocks = match self.has_silent_member(context, token) {
+                    true => self.extra_hedged_blocks + 3 * request.hedged_blocks,
+                    false => 0,
+                };
                 context.get_elapsed(start_time)
             })
         };
         context.latencies.record_reply(member, Exchange::Read, latency, context.now);
+    }
+
+    /// Whether the member that the read `token` asked first has answered no read of any volume since.
+    fn has_silent_member(&self, context: &Context, token: u64) -> bool {
+        let requests = self.requests.range((token, Member::new(ReplicaId(0), NodeId(0)))..);
+        requests.take_while(|((other, _), _)| *other == token).any(|((_, member), request)| {
+            let replied_at = context.latencies.get(*member, Exchange::Read).get_replied_at();
+            request.hedged_blocks == 0 && replied_at <= Some(request.sent_at)
+        })
     }
 
     /// A request does not wait for `member` while that still answers this volume's earlier ones.
@@ -117,7 +133,9 @@ impl Hedging {
         }
         let (start_time, latency) = (self.get_start_time(read), get_latency(member));
         // While both members have a backlog and this one works it off, a hedge would only add to it.
-        let is_congested = get_latency(alternative).get_mean() >= MIN_BACKLOG_LATENCY
+        let means =
+            [Some(latency.get_mean()), get_latency(alternative).find_recent_mean(context.now)];
+        let is_congested = means.iter().all(|mean| *mean >= Some(MIN_BACKLOG_LATENCY))
             && !latency.is_much_slower(&get_latency(alternative));
         let replied_at = latency.get_replied_at().filter(|_| is_congested).unwrap_or_default();
         let latest_start = start_time + get_loss_timeout(context) * 2;
@@ -142,7 +160,9 @@ impl Hedging {
                 end = end.min(lost_at);
             }
         }
-        (hedged_blocks >= MAX_HEDGED_BLOCKS && follower.is_reachable(context)).then_some(end)
+        (hedged_blocks >= MAX_HEDGED_BLOCKS + self.extra_hedged_blocks
+            && follower.is_reachable(context))
+        .then_some(end)
     }
 
     /// Asks `member` too.
@@ -162,6 +182,9 @@ impl Hedging {
         let is_recent =
             |time| context.get_elapsed(time) < get_loss_timeout(context) * MAX_LOSS_FACTOR;
         self.requests.retain(|_, request| is_recent(request.sent_at));
+        if self.requests.is_empty() {
+            self.extra_hedged_blocks = 0;
+        }
         self.late_replies.retain(|_, (_, replied_at)| is_recent(*replied_at));
     }
 }

@@ -274,16 +274,67 @@ fn write_back_that_keeps_failing_loses_nothing_and_only_makes_replicas_unwritabl
     }
 }
 
+fn is_write_at(request: &Request, (bad_file, bad_offset): (FileId, u64)) -> bool {
+    let Request::Write { file, offset, buffers, .. } = request else { return false };
+    let length: u64 = buffers.iter().map(|bytes| bytes.len() as u64).sum();
+    *file == bad_file && (*offset..offset + length).contains(&bad_offset)
+}
+
+#[test]
+fn intermittent_write_errors_of_the_data_file_stall_other_replicas_for_under_3_s() {
+    let (mut disk, mut write_count) = (create_busy_disk(), 0);
+    let filter = |request: &Request| {
+        let is_affected = matches!(request, Request::Write { file: FileId::Data(_), .. });
+        write_count += u32::from(is_affected);
+        fail_if(is_affected && write_count % 7 == 0)
+    };
+    let mut harness =
+        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
+    (0..19).for_each(|index| harness.write(FIRST, 200 + 2 * index..201 + 2 * index, 2));
+    let start_time = harness.now;
+    (2..300).for_each(|seed| harness.write(SECOND, 8..9, seed));
+    let duration = harness.now - start_time;
+    assert!(duration < Duration::from_secs(3), "the other replica's writes took {duration:?}");
+    harness.checkpoint();
+    assert_eq!(harness.damaged, []);
+    (0..19).for_each(|index| harness.assert_data(FIRST, 200 + 2 * index..201 + 2 * index, 2));
+}
+
+#[test]
+fn unwritable_block_stalls_other_replicas_for_under_2_s() {
+    let mut harness = create_checkpointed();
+    let (location, mut disk) = (harness.locate_data(FIRST, 0), harness.engine.into_disk());
+    let filter = |request: &Request| fail_if(is_write_at(request, location));
+    let options = EngineOptions::for_simulation();
+    let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
+    harness.write(FIRST, 0..1, 2);
+    (0..300).for_each(|seed| harness.write(SECOND, 8..9, seed));
+    assert!(harness.now < Duration::from_secs(2), "the writes took {:?}", harness.now);
+    drop(harness);
+    assert_damage(Harness::open(disk, options), &[]).assert_data(FIRST, 0..1, 2);
+}
+
+/// An expected failure. See `journal/bugs/unwritable-metadata-sector-retires-disk.md`.
+#[test]
+#[should_panic(expected = "the sector stops the checkpoints")]
+fn checkpoint_sector_that_stays_unwritable_stops_no_checkpoint() {
+    let (mut disk, is_failing) = (create_checkpointed().engine.into_disk(), Cell::new(false));
+    let filter = |request: &Request| {
+        fail_if(is_failing.get() && is_write_at(request, (FileId::Checkpoint(0), 0)))
+    };
+    let mut harness =
+        Harness::open(FilteredDisk::new(&mut disk, filter), EngineOptions::for_simulation());
+    is_failing.set(true);
+    harness.write(FIRST, 0..4, 2);
+    harness.run_for(Duration::from_secs(30));
+    assert!(!harness.is_write_back_failing(), "the sector stops the checkpoints");
+}
+
 #[test]
 fn data_sector_that_stays_unwritable_stops_no_checkpoint() {
     let mut harness = create_checkpointed();
-    let (bad_file, bad_offset) = harness.locate_data(FIRST, 1);
-    let mut disk = harness.engine.into_disk();
-    let filter = |request: &Request| {
-        let Request::Write { file, offset, buffers, .. } = request else { return Ok(()) };
-        let length: u64 = buffers.iter().map(|bytes| bytes.len() as u64).sum();
-        fail_if(*file == bad_file && (*offset..offset + length).contains(&bad_offset))
-    };
+    let (location, mut disk) = (harness.locate_data(FIRST, 1), harness.engine.into_disk());
+    let filter = |request: &Request| fail_if(is_write_at(request, location));
     let options = EngineOptions::for_simulation();
     let mut harness = Harness::open(FilteredDisk::new(&mut disk, filter), options);
     // The later rounds allocate the freed block again.

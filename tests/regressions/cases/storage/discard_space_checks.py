@@ -33,9 +33,13 @@ def is_full(cluster):
 
 
 def take_space_until_full(cluster, file_name):
+    """Returns False if node3's data files hold all of its reserve, so that no file can take it."""
     with open(cluster.disks["node3"].mount_point / file_name, "wb") as file:
         while not wait_until(lambda: is_full(cluster), 1.5):
+            if os.fstatvfs(file.fileno()).f_bavail * BLOCK_SIZE < MIB // 2:
+                return False
             os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, MIB // 4)
+    return True
 
 
 def fill_member(cluster, client):
@@ -43,8 +47,9 @@ def fill_member(cluster, client):
     offset = 0
     for _ in range(3):
         while not is_full(cluster):
-            if client.try_request(WRITE, offset, b"f" * MIB) == "ENOSPC":
-                take_space_until_full(cluster, f"filler-{offset}")
+            is_refused = client.try_request(WRITE, offset, b"f" * MIB) == "ENOSPC"
+            if is_refused and not take_space_until_full(cluster, f"filler-{offset}"):
+                return
             offset += MIB
             time.sleep(0.02)
         time.sleep(4)

@@ -39,3 +39,19 @@ def write_outage_of_unwritten_volume(variant):
     label = cluster.try_read_label("node3", timeout=15)
     cluster.try_cli("status")
     check_promise(label == "data", f"5 s after the outage, a read gave {label!r}")
+
+
+@register_case()
+def handshake_during_write_outage():
+    """Writes on node1 and node2 fail. A new reader needs none."""
+    failing_hosts = ["node1", "node2"]
+    cluster = DevCluster(3, disk={"size": 400 * MIB}, disk_nodes=failing_hosts)
+    cluster.create_volume(size="16MiB")
+    guest = cluster.connect_at_controller("node3", "disk@guest")
+    guest.write_block(0)
+    time.sleep(4)
+    paths = cluster.list_files(*failing_hosts)
+    run_command("chattr", "+i", *paths)
+    label = cluster.try_read_label("node3", timeout=10)
+    run_command("chattr", "-i", *paths)
+    check_promise(label == "data", f"during the outage, a new reader got {label!r}")

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.blocks import GIB, MIB
 from harness.dev_cluster import DevCluster
-from harness.nbd_client import TRIM, WRITE, NbdClient
+from harness.nbd_client import READ, TRIM, WRITE, NbdClient
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 VOLUME_COUNT = 40
@@ -112,9 +112,9 @@ def write_until_stopped(client, stop_event):
             client.run_requests(build_writes(index % 3 * WRITE_DEPTH * MIB))
 
 
-@register_case(core_count=2)
-def takeovers_beside_full_member():
-    """Only node1 is full. node2 and node3 crash in turn under load."""
+@register_case("deletion", "reads", core_count=2)
+def takeovers_beside_full_member(variant):
+    """Only node1 is full. node2 and node3 crash in turn under load. `variant` is what follows."""
     cluster = DevCluster(3, disk={"size": 250 * MIB}, disk_nodes=["node1"])
     cluster.run_cli(f"volume create disk --count {VOLUME_COUNT} --size 1GiB")
     socket_path, _ = cluster.start_frontend("attach")
@@ -126,8 +126,13 @@ def takeovers_beside_full_member():
             if it["host"] == "node1"
         )
 
+    def try_read(name):
+        return cluster.try_client(
+            "node1", name, 10, lambda it: it.try_request(READ, 0, 1)
+        )
+
     stop_event = threading.Event()
-    with ThreadPoolExecutor(VOLUME_COUNT) as executor:
+    with ThreadPoolExecutor(2 * VOLUME_COUNT) as executor:
         try:
             for name in NAMES:
                 executor.submit(
@@ -141,6 +146,13 @@ def takeovers_beside_full_member():
                 cluster.kill_nodes(name)
                 time.sleep(2)
                 cluster.start_nodes(name)
+            if variant == "reads":
+                time.sleep(4)
+                cluster.kill_nodes("node2")
+                outcomes = collections.Counter(executor.map(try_read, NAMES))
+                cluster.start_nodes("node2")
+                check_promise("timeout" not in outcomes, f"the reads gave {outcomes}")
+                return
         finally:
             stop_event.set()
     cluster.run_cli(f"volume delete {' '.join(NAMES)} --force")

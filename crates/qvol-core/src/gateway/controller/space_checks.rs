@@ -311,7 +311,7 @@ fn poll_full_members(
     mut poll: impl FnMut(&mut Context, &Follower) -> Option<bool>,
 ) -> SpaceVerdict {
     let group = replication.get_group();
-    // The entries that a silent member holds up go to a full one, and would use up its reserve.
+    // The entries that a skipped or stalled member holds up go to a full one, and would use up its reserve.
     let is_keeping_up = |it: &Follower| it.is_keeping_up(replication.get_log().get_commit_index());
     if group.has_quorum(|it| !it.is_full() && it.is_reachable(context) && is_keeping_up(it)) {
         return SpaceVerdict::Admit;

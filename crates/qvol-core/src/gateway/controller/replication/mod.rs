@@ -151,10 +151,19 @@ impl Replication {
         self.push_entry(context, Entry { epoch, index, operation }, Some(number));
     }
 
+    /// A full member's reserve is kept for the commits that no other quorum can make.
+    fn skips_full_members(&self, context: &Context, entry: &Entry) -> bool {
+        let can_store = |it: &Follower| {
+            !it.is_full() && it.is_reachable(context) && it.is_following() && !it.is_stalled()
+        };
+        entry.operation.get_payload_bytes() > 0
+            && self.group.get_followers().iter().any(Follower::is_full)
+            && self.group.has_quorum(can_store)
+    }
+
     fn push_entry(&mut self, context: &mut Context, entry: Entry, number: Option<u64>) {
         self.deferral.plan_entry(context, &self.group, &self.log);
-        let skips_full =
-            entry.operation.get_payload_bytes() > 0 && !self.group.is_space_short(context);
+        let skips_full = self.skips_full_members(context, &entry);
         for index in 0..self.group.get_followers().len() {
             let follower = &mut self.group.get_followers_mut()[index];
             if follower.is_following() && !(skips_full && follower.is_full()) {
@@ -201,7 +210,10 @@ impl Replication {
         self.deferral.stop(context);
         for offset in 0..self.log.get_entries().len() {
             let entry = &self.log.get_entries()[offset].entry;
-            if self.group.get_followers()[follower_index].needs_entry(context, entry.index) {
+            let follower = &self.group.get_followers()[follower_index];
+            if follower.needs_entry(context, entry.index)
+                && !(follower.is_full() && self.skips_full_members(context, entry))
+            {
                 self.send_entry(context, follower_index, entry.clone());
             }
         }
@@ -667,7 +679,7 @@ impl Replication {
             if must_skip {
                 self.skip_follower(context, index);
             } else if is_stuck && follower.is_reachable(context) {
-                // The quorum may need this member, even if it is skipped or full.
+                // The quorum may need this member, even if it is skipped.
                 if !follower.is_stalled() {
                     follower.skipped_until = None;
                 }

@@ -28,7 +28,7 @@ pub const Z: u64 = 2;
 pub const SCRATCH_BLOCK: u64 = 15;
 pub const TIMEOUT: Duration = from_millis(10_000);
 /// How long a voter waits for a silent one after a power loss.
-pub const VOTER_WAIT: Duration = from_millis(6000);
+pub const VOTER_WAIT: Duration = from_millis(4000);
 
 /// Builds a filter for the requests to replicas that match a pattern.
 macro_rules! match_request {

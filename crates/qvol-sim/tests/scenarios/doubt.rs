@@ -75,7 +75,7 @@ fn a_power_loss_of_every_host_causes_no_doubt_while_one_stays_off() {
                 cluster.list_hosts().for_each(|host| cluster.cut_power(host));
                 let present = cluster.list_hosts().filter(|host| *host != absent);
                 present.for_each(|host| cluster.start_node(host));
-                assert!(cluster.time_write(client, 10) < VOTER_WAIT + from_millis(1500));
+                assert!(cluster.time_write(client, 10) < from_millis(5000));
             }
             cluster.stop_workload(client);
             cluster.start_node(absent);

@@ -24,7 +24,7 @@ fn run_stale_majority(storage: StorageKind, missed_bytes: u64, resync: ResyncLim
     cluster.run_for(TIMEOUT);
     cluster.start_node(C);
     let first_stall = cluster.time_write(client, X);
-    assert!(first_stall < VOTER_WAIT + from_millis(1500));
+    assert!(first_stall < from_millis(5000));
     cluster.write(client, Y);
     cluster.run_for(from_millis(500));
     assert!(cluster.is_stale(C));
@@ -32,7 +32,7 @@ fn run_stale_majority(storage: StorageKind, missed_bytes: u64, resync: ResyncLim
     cluster.wipe_disk(A);
     cluster.start_node(B);
     let second_stall = cluster.time_write(client, Z);
-    assert!(second_stall < VOTER_WAIT + from_millis(1500));
+    assert!(second_stall < from_millis(5000));
     // The first blocks of each fill, from the end, where the resync has yet to come.
     for start in fill_starts.collect::<Vec<_>>().into_iter().rev() {
         cluster.check_success(client, Access::Read, start..start + 32);

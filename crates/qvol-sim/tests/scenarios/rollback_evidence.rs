@@ -594,7 +594,7 @@ fn power_losses_just_after_a_start_cause_no_doubt() {
 }
 
 #[test]
-fn a_reverted_machine_waits_for_a_voter_that_is_five_seconds_late() {
+fn a_reverted_machine_waits_for_a_voter_that_is_three_seconds_late() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);
         cluster.cut_power(C);
@@ -607,7 +607,7 @@ fn a_reverted_machine_waits_for_a_voter_that_is_five_seconds_late() {
         [B, C].into_iter().for_each(|node| cluster.start_node(node));
         let reader = cluster.add_client(C, VOLUME);
         let read = cluster.start_read(reader, X);
-        cluster.run_for(from_millis(5000));
+        cluster.run_for(from_millis(3000));
         cluster.start_node(A);
         assert_eq!(cluster.finish_read(read), value);
     });

@@ -19,8 +19,8 @@ use crate::{
 /// How long a starting node waits for its peers, or for the witnesses that it does not know.
 const STARTUP_WAIT: Duration = from_millis(500);
 /// How long a voter waits for its volume's other voters if its machine may have been reverted. It
-/// leaves 4 s of the promised 10 s for the disk's recovery and the election.
-const VOTER_WAIT: Duration = Duration::from_secs(6);
+/// keeps a majority's return within its target of 5 s, and leaves a starved host slack for the promised 10 s.
+const VOTER_WAIT: Duration = Duration::from_secs(4);
 /// A peer that is silent for this long may have moved a volume to other hosts, so all are asked.
 const SEARCH_DELAY: Duration = from_millis(100);
 /// Beyond these, a held request is dropped and its sender retries.

@@ -4,7 +4,7 @@ Each entry records one decision or investigation: the problem, the options, and 
 the [manual](../README.md#documentation) describes the present.
 
 [`bugs/`](bugs) has one entry for each bug, named after its symptom, with its cause, fix and test. Search it by subject or by test, as in
-`git grep -il tombstone journal/bugs`. [Known issues](../docs/known-issues.md) lists the open bugs.
+`git grep -il tombstone journal/bugs`. [Known issues](../README.md#known-issues) lists the open bugs.
 
 ## Protocol
 

@@ -1,0 +1,126 @@
+"""The restore of a whole cluster brings back a volume that was deleted after the backups."""
+
+import shutil
+import time
+
+from harness.deployment import Deployment
+from harness.disks import remove_runtime_markers
+from harness.nbd_client import HandshakeRefused, NbdClient
+from harness.processes import run_command
+from harness.verdicts import check_promise, register_case, wait_until
+
+MEMBERS = ("node1", "node2", "node3")
+
+
+def back_up_members(cluster):
+    cluster.write_block("node1", "old")
+    cluster.stop_nodes(*MEMBERS)
+    for node in map(cluster.nodes.get, MEMBERS):
+        run_command("cp", "-a", node.data_directory, f"{node.data_directory}.backup")
+    cluster.start_nodes(*MEMBERS)
+
+
+def restore_members(cluster):
+    """Leaves every node stopped."""
+    cluster.stop_nodes(*cluster.nodes)
+    for node in map(cluster.nodes.get, MEMBERS):
+        shutil.rmtree(node.data_directory)
+        shutil.move(f"{node.data_directory}.backup", node.data_directory)
+        remove_runtime_markers(node.state_directory)
+        for marker_path in list(node.state_directory.rglob("*.marker")):
+            marker_path.unlink()
+
+
+def declare_members_exact(cluster):
+    cluster.start_nodes(*MEMBERS)
+    cluster.wait_for_hosts(3)
+    for name in MEMBERS:
+        cluster.retry_cli(f"host declare-exact {name}")
+    cluster.wait_until_healthy()
+
+
+def delete_with_new_member(cluster, restart_count=0):
+    """Leaves a tombstone on node4, which has no backup. Each restart raises its epoch."""
+    cluster.add_machine("node4")
+    cluster.write_config()
+    cluster.join_host("node4")
+    cluster.start_nodes("node4")
+    cluster.wait_for_hosts()
+    for _ in range(restart_count):
+        cluster.restart_nodes(*MEMBERS)
+        cluster.write_block("node1", "undone")
+    cluster.retry_cli("volume move disk --from node3 --to node4")
+    cluster.retry_cli("volume delete disk")
+    time.sleep(12)
+
+
+def try_read_label(path, export):
+    try:
+        with NbdClient(path, export, 10) as client:
+            return client.read_label(0)
+    except (HandshakeRefused, OSError) as error:
+        return repr(error)
+
+
+@register_case()
+def host_without_backup_starts_first():
+    """node4 starts before `declare-exact`. The restored replicas may be in doubt, but must stay."""
+    cluster = Deployment(3)
+    cluster.create_volume(size="16MiB")
+    back_up_members(cluster)
+    delete_with_new_member(cluster)
+    restore_members(cluster)
+    earlier_count = len(cluster.search_logs("deleting a replica"))
+
+    def count_deletions():
+        return len(cluster.search_logs("deleting a replica")) - earlier_count
+
+    cluster.start_nodes(*cluster.nodes)
+    deletion_count = wait_until(count_deletions, 30)
+    check_promise(deletion_count == 0, f"after the restore, {deletion_count=}")
+
+
+@register_case()
+def declaration_by_earlier_release():
+    """011c162 does not raise the epoch in `declare-exact`, so the tombstone's is the higher one."""
+    cluster = Deployment(3, program="QVOL_011C162")
+    cluster.create_volume(size="16MiB")
+    back_up_members(cluster)
+    delete_with_new_member(cluster, restart_count=8)
+    restore_members(cluster)
+    declare_members_exact(cluster)
+    cluster.upgrade_nodes(*MEMBERS)
+    cluster.write_block("node1", "new")
+    cluster.start_nodes("node4")
+    time.sleep(1)
+    cluster.kill_nodes(*MEMBERS)
+    for name in MEMBERS:
+        cluster.start_nodes(name)
+        time.sleep(5)
+    label = cluster.try_read_label("node1", timeout=15)
+    check_promise(label == "new", f"a read gave {label=}")
+
+
+@register_case()
+def frontend_has_seen_the_deletion():
+    """A `qvol attach` keeps running during the restore, and its guest names the volume's id."""
+    cluster = Deployment(3)
+    export = f"disk:{cluster.create_volume(size='16MiB')}"
+    directory = cluster.directory / "frontend"
+    cluster.run_cli(
+        f"cert issue frontend hv --all-tenants --output-directory {directory}"
+    )
+    path, _ = cluster.start_frontend("attach", "--credentials", directory)
+    back_up_members(cluster)
+    cluster.wait_until_healthy()
+    client = NbdClient(path, export)
+    client.write_block(0, "undone")
+    client.disconnect()
+    cluster.retry_cli("volume delete disk")
+    assert try_read_label(path, export) != "undone", "the deleted volume serves"
+    time.sleep(5)
+    restore_members(cluster)
+    declare_members_exact(cluster)
+    wait_until(lambda: try_read_label(path, export) == "old", 20, interval=2)
+    label = try_read_label(path, export)
+    check_promise(label == "old", f"a read gave {label=}")

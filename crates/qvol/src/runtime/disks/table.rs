@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::label::{DirectoryContent, Label, LabelId};
 use crate::files;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DiskEntry {
     /// Where the disk was last found.
     pub path: PathBuf,
@@ -23,6 +23,9 @@ pub struct DiskEntry {
     /// Of the disk that last opened in the slot. An earlier release records none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id: Option<LabelId>,
+    /// An earlier release saved the removal on this host, and so without the `id` that the disk may have.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_removed_by_slot: bool,
 }
 
 impl DiskEntry {
@@ -68,7 +71,10 @@ impl DiskTable {
     pub fn merge_backup(&mut self, backup: &Self, open_slots: &BTreeSet<Slot>) {
         for (slot, saved) in &backup.entries {
             let is_new = !self.entries.contains_key(slot);
-            let entry = self.entries.entry(*slot).or_insert_with(|| saved.clone());
+            let entry = self
+                .entries
+                .entry(*slot)
+                .or_insert_with(|| DiskEntry { is_removed_by_slot: false, ..saved.clone() });
             let is_open = saved.mode == DiskMode::Removed && open_slots.contains(slot);
             let is_same_disk = entry.id.is_none() || entry.id == saved.id;
             if backup.version > self.version && is_same_disk && !is_open {
@@ -114,7 +120,8 @@ impl DiskTable {
         let entry = label.slot.and_then(|slot| self.entries.get(&slot));
         // A disk gets its id when it opens, which it cannot have done after its removal.
         entry.is_some_and(|it| {
-            it.mode == DiskMode::Removed && label.id.is_none_or(|id| it.id == Some(id))
+            it.mode == DiskMode::Removed
+                && label.id.is_none_or(|id| it.id.map_or(it.is_removed_by_slot, |own| own == id))
         })
     }
 
@@ -143,12 +150,8 @@ impl DiskTable {
     pub fn reserve_slot(&mut self, path: &Path) -> Option<Slot> {
         self.find_slot(path).or_else(|| {
             let slot = (0..=u8::MAX).map(Slot).find(|slot| !self.entries.contains_key(slot))?;
-            let entry = DiskEntry {
-                path: path.into(),
-                mode: DiskMode::Active,
-                is_provisional: true,
-                id: None,
-            };
+            let entry =
+                DiskEntry { path: path.into(), is_provisional: true, ..DiskEntry::default() };
             self.entries.insert(slot, entry);
             Some(slot)
         })
@@ -160,7 +163,8 @@ impl DiskTable {
         let old = self.entries.get(&slot).filter(|entry| entry.mode != DiskMode::Removed);
         let (mode, id) = old.map(|entry| (entry.mode, entry.id)).unwrap_or_default();
         self.entries.retain(|_, entry| !(entry.is_provisional && entry.path == path));
-        self.entries.insert(slot, DiskEntry { path: path.into(), mode, is_provisional: false, id });
+        self.entries
+            .insert(slot, DiskEntry { path: path.into(), mode, id, ..DiskEntry::default() });
     }
 
     pub fn without_provisional_entries(&self) -> Self {
@@ -380,6 +384,20 @@ mod tests {
         let outcomes = start_host(&mut table, &states);
         assert!(outcomes[0].contains("disk 3 of host other"), "{outcomes:?}");
         assert!(outcomes[1].contains("was removed"), "{outcomes:?}");
+    }
+
+    #[test]
+    fn label_and_table_of_011c162_load_whole() {
+        let text = include_str!("../../../tests/fixtures/disk-label-011c162.json");
+        let label: Label = serde_json::from_str(text).unwrap();
+        assert_eq!(serde_json::to_string(&label).unwrap(), text.trim_end());
+
+        let text = include_str!("../../../tests/fixtures/disks-011c162.json");
+        let table: DiskTable = serde_json::from_str(text).unwrap();
+        let mut expected: serde_json::Value = serde_json::from_str(text).unwrap();
+        expected["generation"] = serde_json::Value::Null;
+        assert_eq!(serde_json::to_value(&table).unwrap(), expected);
+        assert!(table.is_removed_disk(&label));
     }
 
     #[test]

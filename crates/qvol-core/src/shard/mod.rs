@@ -198,7 +198,10 @@ impl<S: Storage> ReplicaSet<S> {
                 replica.handle_request_in_doubt(context, &mut self.disk, from, address, request)
             }
             _ if matches!(request, ReplicaRequest::ReadRetained { .. }) => {
-                Some(ReplicaReply::NoCopy)
+                // `NoCopy` releases a retained replica, which this host's own disk may still have.
+                let is_foreign_disk =
+                    self.replicas.values().any(|it| it.get_foreign_node(context).is_some());
+                Some(if is_foreign_disk { ReplicaReply::Lost } else { ReplicaReply::NoCopy })
             }
             _ => Some(ReplicaReply::Lost),
         };

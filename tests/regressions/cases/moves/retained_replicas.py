@@ -1,0 +1,50 @@
+"""A retained replica outlasts a time in which its host has the disk of another host."""
+
+import shutil
+import time
+
+from harness.dev_cluster import DevCluster
+from harness.processes import run_command
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
+
+
+@register_case()
+def host_starts_with_foreign_disk():
+    """Only the retained replica on node1's own disk has an intact copy of the block."""
+    cluster = DevCluster(4)
+    cluster.create_volume(size="64MiB")
+    cluster.wait_until_healthy()
+    cluster.write_block("node2")
+    for name in ("node1", "node2", "node3"):
+        cluster.find_block(name)
+    time.sleep(6)
+    cluster.kill_nodes("node1")
+    for name in ("node2", "node3"):
+        cluster.stop_nodes(name)
+        cluster.corrupt_block(name)
+        cluster.start_nodes(name)
+    cluster.start_cli("host drain node1", log_name="drain")
+    require_condition(
+        lambda: "retained to repair" in cluster.try_cli("volume show disk").text,
+        200,
+        "a retained replica",
+        2,
+    )
+
+    path = cluster.nodes["node1"].data_directory
+    own_path = path.rename(path.with_name("own"))
+    cluster.stop_nodes("node4")
+    run_command("cp", "-a", cluster.nodes["node4"].data_directory, path)
+    cluster.start_nodes("node4", "node1")
+    # Each read asks the retained replica.
+    for _ in range(3):
+        label = cluster.try_read_label("node2")
+        assert label != "data", "a member has an intact copy"
+        time.sleep(1)
+
+    cluster.stop_nodes("node1")
+    shutil.rmtree(path)
+    own_path.rename(path)
+    cluster.start_nodes("node1")
+    is_repaired = wait_until(lambda: cluster.try_read_label("node2") == "data", 40)
+    check_promise(is_repaired, cluster.try_cli("volume show disk").text)

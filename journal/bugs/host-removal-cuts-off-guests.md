@@ -9,6 +9,11 @@
 **Fix.** The clients come from the volumes: their sessions, and the guests that have the writer role. A frontend's id is a hash of its certificate's name and its instance, so
 the check finds the host's frontends without a new field, also those of an earlier build. Each removal of a name without a record bans the generation that invitations carry.
 
-**Cost.** The guests of a dead host need their `handover` before its removal. A repeated removal needs the store, and voids the name's invitations.
+A later independent test found three more guests that only their records show: an idle one whose node had restarted, one that had only read, and one behind a silent
+`qvol attach` that the restarted hosts had forgotten. These records now count, and a guest's frontend that no host knows may be any host's.
 
-**Tests.** `removals.host_with_running_guest` and `removals.invited_host_is_removed_again`.
+**Left.** A silent guest that has only read does not count while another guest has the role, because the `handover` that ends its record would fence both.
+
+**Cost.** A guest behind a forgotten `qvol attach` blocks every host's removal until its `handover`. The guests of a dead host need their `handover` before its removal. A repeated removal needs the store, and voids the name's invitations.
+
+**Tests.** `removals.host_with_running_guest`, `removals.host_with_guest_that_only_its_record_shows` and `removals.invited_host_is_removed_again`.

@@ -18,6 +18,7 @@ use crate::{
     api::{Body, Name},
     cluster::Cluster,
     maintenance::find_host,
+    maintenance::removals::StoreAccess,
     service::Service,
     survey::Survey,
     surveyed_volume::SurveyedVolume,
@@ -307,7 +308,7 @@ async fn find_empty_disk(service: &Service, path: &DiskPath) -> ApiResult<Option
     })?;
     let unlocated = match disk.state {
         DiskState::Opening | DiskState::Failed => {
-            service.find_unlocated_volume(&survey, &volumes, node).await
+            service.find_unlocated_volume(&survey, &volumes, node, StoreAccess::Optional).await?
         }
         _ => None,
     };

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    cluster::DOWN_TIMEOUT, maintenance::find_host, service::Service, survey::Survey,
-    surveyed_volume::SurveyedVolume, *,
+    cluster::DOWN_TIMEOUT, maintenance::find_host, maintenance::removals::StoreAccess,
+    service::Service, survey::Survey, surveyed_volume::SurveyedVolume, *,
 };
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
@@ -354,7 +354,10 @@ impl Service {
         {
             return Some(plan);
         }
-        let hidden = self.list_hidden_volumes(survey, survey.list_silent_hosts()).await;
+        let hidden = self
+            .list_hidden_volumes(survey, survey.list_silent_hosts(), StoreAccess::Optional)
+            .await
+            .ok()?;
         if hidden.iter().any(|(name, it)| *name == selector.name && it.volume == volume_id) {
             return Some(plan);
         }

@@ -11,6 +11,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     api::{Body, IdQuery, JsonResult, Name, Selected, Shared},
+    maintenance::removals::StoreAccess,
     service::Service,
     snapshots::{SelectedSnapshot, SnapshotParameter},
     survey::Survey,
@@ -160,7 +161,9 @@ async fn delete_tenant(State(service): Shared, Name { name }: Name) -> ApiResult
     };
     check_empty().await?;
     let survey = service.cluster.survey_all().await?;
-    let hidden = service.list_hidden_volumes(&survey, survey.list_silent_hosts()).await;
+    let hidden = service
+        .list_hidden_volumes(&survey, survey.list_silent_hosts(), StoreAccess::Required)
+        .await?;
     if let Some((volume, location)) = hidden.iter().find(|(_, it)| it.tenant == Some(tenant)) {
         return Err(ApiError::refused(format!(
             "tenant {name} has the volume {volume} with the id {}, whose hosts do not answer: start them, and delete it first",

@@ -60,8 +60,16 @@ pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
              migrate or stop it or, if it is gone, run `qvol volume handover {volume}`"
         )));
     }
+    if let Some(volume) = find_volume_of_unknown_frontend(&survey, &volumes) {
+        return Err(ApiError::refused(format!(
+            "a guest uses volume {volume} through a silent frontend, which may be a `qvol attach` \
+             of host {name}; retry once it runs or, if the guest is gone, run \
+             `qvol volume handover {volume}`"
+        )));
+    }
     if !survey.has_listed_replicas(node)
-        && let Some(volume) = service.find_unlocated_volume(&survey, &volumes, node).await
+        && let Some(volume) =
+            service.find_unlocated_volume(&survey, &volumes, node, StoreAccess::Required).await?
     {
         return Err(ApiError::refused(format!(
             "host {name} does not list all its replicas, and may hold a replica of {volume}"
@@ -77,8 +85,8 @@ pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
     service.execute_intent(Operation::RemoveHost { name, removal_count }).await
 }
 
-/// Returns a volume with a client on a `qvol attach` that has the certificate of `host`, or on its
-/// silent node. A guest counts while it has the writer role, because it may be reconnecting.
+/// Returns a volume with a guest on the node of `host`, or on a `qvol attach` that has its
+/// certificate, or with any client on such an attach or on the silent node.
 fn find_guest_volume<'a>(
     survey: &Survey,
     volumes: &'a [SurveyedVolume],
@@ -86,19 +94,50 @@ fn find_guest_volume<'a>(
 ) -> Option<&'a str> {
     let attaches = (survey.list_frontends().into_values())
         .filter(|it| host.get_node_id(Some(&it.status.instance)) == Ok(it.id));
-    let silent_node =
-        Some(NodeId::from_name(&host.name)).filter(|node| !survey.answers.contains_key(node));
+    let node = NodeId::from_name(&host.name);
+    let silent_node = Some(node).filter(|node| !survey.answers.contains_key(node));
     let frontends = BTreeSet::from_iter(attaches.map(|it| it.id).chain(silent_node));
     let names = Vec::from_iter(frontends.iter().map(|id| survey.get_name(*id)));
     let has_client = |volume: &&SurveyedVolume| {
-        let writers = volume.config.iter().map(|it| &it.writer).filter(|it| it.guest_id.is_some());
-        let mut records = writers.flat_map(|it| it.holders.iter().chain(it.get_successor_record()));
         volume.report.frontends.iter().any(|name| names.contains(name))
-            || records.any(|it| {
-                it.client.name != ClientName::Plain && frontends.contains(&it.session.frontend)
-            })
+            || list_guest_frontends(volume).any(|id| id == node || frontends.contains(&id))
     };
     volumes.iter().find(has_client).map(|volume| volume.report.name.as_str())
+}
+
+/// Returns a volume with a guest on a `qvol attach` that no host reports, so that its certificate is
+/// unknown. Hosts forget a silent one when they restart.
+fn find_volume_of_unknown_frontend<'a>(
+    survey: &Survey,
+    volumes: &'a [SurveyedVolume],
+) -> Option<&'a str> {
+    let known = survey.list_frontends();
+    let is_unknown = |id: NodeId| id.is_frontend() && !known.contains_key(&id);
+    let volume = volumes.iter().find(|volume| list_guest_frontends(volume).any(is_unknown))?;
+    Some(&volume.report.name)
+}
+
+/// Returns the frontends in the guests' records. A guest needs no connection to count, because an
+/// idle one reconnects only at its next request.
+fn list_guest_frontends(volume: &SurveyedVolume) -> impl Iterator<Item = NodeId> {
+    let records = volume.config.iter().map(|it| &it.writer).flat_map(|writer| {
+        let writers = (writer.holders.iter().chain(writer.get_successor_record()))
+            .filter(|it| writer.guest_id.is_some() && it.client.name != ClientName::Plain);
+        // Beside a guest with the role, the handover that ends a reader's record would fence both.
+        let has_guest_holder = writer.holders.iter().any(|it| it.client.is_guest());
+        let readers =
+            writer.readers.iter().filter(move |it| it.client.is_guest() && !has_guest_holder);
+        writers.chain(readers)
+    });
+    records.map(|record| record.session.frontend)
+}
+
+/// Whether a check fails without an answer of the store.
+#[derive(Clone, Copy)]
+pub(crate) enum StoreAccess {
+    Required,
+    /// For the commands that work while the store is down.
+    Optional,
 }
 
 impl Service {
@@ -110,7 +149,8 @@ impl Service {
         survey: &Survey,
         volumes: &[SurveyedVolume],
         node: NodeId,
-    ) -> Option<String> {
+        store_access: StoreAccess,
+    ) -> ApiResult<Option<String>> {
         let is_unlocated = |volume: &SurveyedVolume| {
             let copies = || survey.list_copies(volume.location.volume).into_iter();
             !volume.is_serving()
@@ -121,35 +161,38 @@ impl Service {
             let mut current = group.volumes.iter().filter(|it| !group.is_leftover(it));
             if let Some(volume) = current.find(|it| is_unlocated(it)) {
                 let name = &volume.report.name;
-                return Some(format!("{name}, which has no controller; see `qvol status`"));
+                return Ok(Some(format!("{name}, which has no controller; see `qvol status`")));
             }
         }
-        let (name, location) = self.list_hidden_volumes(survey, vec![node]).await.pop()?;
-        Some(format!(
+        let mut hidden = self.list_hidden_volumes(survey, vec![node], store_access).await?;
+        let Some((name, location)) = hidden.pop() else { return Ok(None) };
+        Ok(Some(format!(
             "{name}, which no other host reports; start one of its hosts or, if it is not needed, \
              run `qvol volume delete {name} --id {} --without-majority`",
             location.volume
-        ))
+        )))
     }
 
-    /// Returns the volumes that only the stored reports of `nodes` show, if the store answers.
+    /// Returns the volumes that only the stored reports of `nodes` show.
     pub(crate) async fn list_hidden_volumes(
         &self,
         survey: &Survey,
         nodes: Vec<NodeId>,
-    ) -> Vec<(String, VolumeLocation)> {
+        store_access: StoreAccess,
+    ) -> ApiResult<Vec<(String, VolumeLocation)>> {
         let hosts = nodes.into_iter().map(|node| survey.get_name(node)).collect();
-        let Some(OperationReply::Volumes(mut volumes)) =
-            self.query_store(Operation::ListUnlistedVolumes(hosts)).await
-        else {
-            return Vec::new();
+        let operation = Operation::ListUnlistedVolumes(hosts);
+        let reply = match store_access {
+            StoreAccess::Required => Some(self.execute_operation(operation).await?),
+            StoreAccess::Optional => self.query_store(operation).await,
         };
+        let Some(OperationReply::Volumes(mut volumes)) = reply else { return Ok(Vec::new()) };
         // A member that answers either shows the volume, or proves the report to be outdated.
         volumes.retain(|(_, location)| {
             !survey.is_deleted(location.volume)
                 && survey.list_copies(location.volume).is_empty()
                 && !location.nodes.iter().any(|node| survey.has_listed_replicas(*node))
         });
-        volumes
+        Ok(volumes)
     }
 }

@@ -1,6 +1,7 @@
 """`qvol host remove` cuts off no guest, bans no unlisted copy, and revokes every certificate."""
 
 import signal
+import threading
 
 from harness.cluster import is_listening
 from harness.deployment import Deployment, read_store
@@ -11,16 +12,21 @@ from harness.verdicts import check_promise, register_case, require_condition
 REFUSED = 5
 
 
+def start_attach(cluster):
+    path = cluster.directory / "attach.sock"
+    command = cluster.build_host_command("node4", f"attach --socket {path}")
+    process = start_process(*command, log_name="attach")
+    require_condition(lambda: is_listening(path), 20, path)
+    return process, path
+
+
 @register_case("attach", "paused_node")
 def host_with_running_guest(variant):
     cluster = Deployment(4)
     export = f"disk:{cluster.create_volume()}@guest"
     path = cluster.nodes["node4"].nbd_socket
     if variant == "attach":
-        path = cluster.directory / "attach.sock"
-        command = cluster.build_host_command("node4", f"attach --socket {path}")
-        start_process(*command, log_name="attach")
-        require_condition(lambda: is_listening(path), 20, path)
+        _, path = start_attach(cluster)
     guest = NbdClient(path, export, timeout=30)
     guest.write_block(0)
     if variant == "paused_node":
@@ -36,6 +42,39 @@ def host_with_running_guest(variant):
     guest.write_block(1)
     cluster.run_cli("volume handover disk")
     guest.socket.close()
+    cluster.retry_cli("host remove node4", via="node1")
+
+
+@register_case("restarted_node", "reader", "forgotten_attach")
+def host_with_guest_that_only_its_record_shows(variant):
+    cluster = Deployment(4)
+    export = f"disk:{cluster.create_volume()}@guest"
+    process, path = None, cluster.nodes["node4"].nbd_socket
+    if variant == "forgotten_attach":
+        process, path = start_attach(cluster)
+    guest = NbdClient(path, export, timeout=30)
+    if variant == "reader":
+        cluster.signal_nodes(signal.SIGSTOP, "node4")
+        require_condition(
+            lambda: not cluster.read_json("volume show disk")["frontends"],
+            60,
+            "the end of the session",
+        )
+    else:
+        guest.write_block(0)
+        if process:
+            process.send_signal(signal.SIGSTOP)
+        for name in cluster.nodes if process else ["node4"]:
+            cluster.restart_nodes(name)
+            cluster.wait_until_healthy()
+    removal = cluster.try_cli("host remove node4", via="node1")
+    check_promise(removal.returncode != 0, removal.text)
+    require_condition(
+        lambda: "handover" in cluster.try_cli("host remove node4", via="node1").text,
+        30,
+        "a refusal that names the guest's volume",
+    )
+    cluster.retry_cli("volume handover disk", via="node1")
     cluster.retry_cli("host remove node4", via="node1")
 
 
@@ -56,10 +95,8 @@ def invited_host_is_removed_again():
     check_promise(result != "done", f"the write of the removed host gave {result=}")
 
 
-@register_case()
-def hosts_of_a_volume_that_only_their_reports_list():
+def create_unlisted_volume(cluster):
     """The reconciler is paused, so it does not list the volume before its hosts die."""
-    cluster = Deployment(5)
     require_condition(lambda: "surveyed" not in read_store(), 60, "the first repair")
     reconciler = cluster.get_reconciler()
     via, *hosts = (name for name in cluster.nodes if name != reconciler)
@@ -70,6 +107,26 @@ def hosts_of_a_volume_that_only_their_reports_list():
     require_condition(lambda: name in read_store().get(key, ""), 30, "the report")
     cluster.kill_nodes(*hosts)
     cluster.signal_nodes(signal.SIGCONT, reconciler)
+    return name, via, hosts
+
+
+@register_case()
+def store_stalls_while_a_removal_reads_the_reports():
+    cluster = Deployment(5)
+    _, via, hosts = create_unlisted_volume(cluster)
+    # The command first waits for the silent host, and reads the reports after about 7 s.
+    threading.Timer(6.7, cluster.etcd.send_signal, [signal.SIGSTOP]).start()
+    resume = threading.Timer(12, cluster.etcd.send_signal, [signal.SIGCONT])
+    resume.start()
+    removal = cluster.try_cli(f"host remove {hosts[0]}", via=via)
+    resume.join()
+    check_promise(removal.returncode != 0, removal.text)
+
+
+@register_case()
+def hosts_of_a_volume_that_only_their_reports_list():
+    cluster = Deployment(5)
+    name, via, hosts = create_unlisted_volume(cluster)
     removal = cluster.try_cli(f"host remove {hosts[0]}", via=via)
     check_promise(removal.returncode == REFUSED and name in removal.text, removal.text)
     options = f"--id {name[-16:]} --without-majority"

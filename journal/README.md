@@ -133,6 +133,7 @@ the [manual](../README.md#documentation) describes the present.
 - [The isolation benchmark, and version 0.1.0 on it](isolation.md)
 - [Rows on thin volumes, and version 0.1.0 on them](real-size-rows.md)
 - [What the fixes of 0.2.0 cost against 63c5d30](cost-of-fixes.md)
+- [What the fixes cost against 011c162](cost-against-0.3.0.md)
 - [The comparison with other systems](peer-comparison.md)
 - [The comparison's full runs](peer-results.md)
 - [Figures of earlier versions](earlier-figures.md)

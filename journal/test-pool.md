@@ -19,3 +19,11 @@ network namespace's `max_dgram_qlen` of 10, but the machine's own is 10 too. The
 The test did not read that socket, so the successor's control thread blocked in `send`, and never retried its ports. Each node now has its own socket.
 
 **Left.** The longest deterministic test takes 160 s of CPU, which bounds `scripts/check`. No full run on two cores was made; the recorded costs suggest several hours.
+
+## From 23 to 40 minutes
+
+The slow run took 1,016 s to prepare and 1,378 s to test. The longest preparation was the four earlier releases, which built one after the other: 607 s on a busy machine, beside 419 s for the next.
+They now build side by side. The tests' time depends on their reservations, not on the CPU: beside other work that used most cores, they took 1,279 s. 215 cases had no recorded cost, so each reserved a whole core,
+and the longest started last. They have one now.
+
+The tests need about 15 GB of free disk on a file system of 250 GB. Below that, nodes admit no new replica, and the audit aborts.

@@ -1,0 +1,22 @@
+# What the fixes cost against 011c162
+
+Each bug's file has its own cost. This is the sum on the data path at a2d2ec27, which also has the speed work that followed 011c162.
+The builds ran alternately, three times each, on an idle 32-core VM with one disk. All data verified.
+
+```sh
+python3 benchmarks/cpu q=target/release/qvol --volume-mib 128 --seconds 3 --rounds 1 --loads rate write-1 uniform-write zipf-write zipf-read large-write
+```
+
+| Load | 011c162 | a2d2ec27 | Median |
+|---|---|---|---|
+| Uniform 4 KiB writes a second | 75.1k, 74.8k, 71.6k | 54.1k, 59.3k, 44.3k | **-28%** |
+| Zipf writes a second | 81.8k, 82.8k, 80.7k | 68.4k, 70.7k, 66.3k | **-16%** |
+| Zipf reads a second | 250k, 295k, 257k | 291k, 279k, 268k | Within the range |
+| 1 MiB writes a second | 677, 654, 632 | 742, 705, 654 | +8% |
+| Median write at depth 1, µs | 313, 346, 358 | 346, 342, 346 | Within the range |
+| CPU for a write at 2,000 a second, µs | 328, 352, 339 | 339, 339, 367 | Within the range |
+
+The loss in small writes was not traced. Their CPU rose by about 6%, so they mostly wait longer. One suspect is that commits now [wait for the marker's flush](bugs/foreign-flush-dropped-a-write-back.md),
+because the state directory shares the data's device here.
+
+The restart storm was not measured. A volume that needs a rebooted host beside a dead one [waits 4 s](bugs/reverted-machine-beats-late-voter.md), and a full export takes two to four times as long.

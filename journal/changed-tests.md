@@ -163,3 +163,19 @@ An independent model-run review read each change.
 | The audit's `corrupt_replica` | [Its scan was too slow](bugs/audit-scan-outlasts-its-timeout.md) | Large reads, and a check that the scan finds every injected block | Stricter |
 | A case that misses its fault | It could be skipped for ever | It runs again, and fails after five misses | Stricter |
 | `audit/upgrade` | It started from a commit that was no release | It starts from 011c162 | Nothing tests the earlier commit any more |
+
+## Tests that changed with the fixes after 011c162
+
+Two independent model-run reviews read them. The changes that are not listed only add a required option, or are stricter.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `last_replica_is_deleted_only_if_…`, `store_keeps_a_tombstone_for_an_absent_host_…` | The store deletes no replica, so the leftover stays | Weaker: neither checks that the operator's delete frees it, and the second no longer checks convergence |
+| `a_running_controller_readmits_a_copy_…` | One or two elections, not one | Weaker, by the fix's stated cost |
+| `the_members_succeed_a_frontend_whose_…` | `host remove` is refused, and `cert revoke` cuts the frontend off | It follows the fix |
+| `disk_without_space_refuses_only_…` | It lost an assertion on a flag that the fix redefines | One review calls it weaker, and the other as strict for the new rule |
+| `deferred_discards_are_bounded_…` | Longer discards | As strict: the short ones moved to another test |
+| `discard_space_checks.fill_member` | It went on without a full member | Weaker, so it now counts as a missed fault |
+| `retain_replica_with_forgotten_version` | A fixed 10 s replaces the wait for the purge | The setup is slightly weaker |
+| Two limits of 5 s for a returning majority | Raised to 7.5 s for a wait of 6 s | Restored, with a wait of 4 s. Not reviewed |
+| `reconnections.proxy_keeps_old_connection` | Restored. It retries the handshake for 3 s, where the original tried once | Not reviewed |

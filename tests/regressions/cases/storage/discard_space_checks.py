@@ -8,7 +8,13 @@ import time
 from harness.blocks import BLOCK_SIZE, GIB, MIB
 from harness.dev_cluster import DevCluster
 from harness.nbd_client import TRIM, WRITE
-from harness.verdicts import check_promise, log_message, register_case, wait_until
+from harness.verdicts import (
+    Skipped,
+    check_promise,
+    log_message,
+    register_case,
+    wait_until,
+)
 
 SECTOR_SIZE = 512
 
@@ -49,7 +55,9 @@ def fill_member(cluster, client):
         while not is_full(cluster):
             is_refused = client.try_request(WRITE, offset, b"f" * MIB) == "ENOSPC"
             if is_refused and not take_space_until_full(cluster, f"filler-{offset}"):
-                return
+                raise Skipped(
+                    "node1 and node2 filled first, and no file can fill node3"
+                )
             offset += MIB
             time.sleep(0.02)
         time.sleep(4)

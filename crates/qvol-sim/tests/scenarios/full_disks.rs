@@ -91,6 +91,38 @@ fn a_discard_of_holes_waits_for_no_tick() {
 }
 
 #[test]
+fn new_data_fails_beside_a_full_and_a_hung_disk() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        fill_disks(cluster, &[C]);
+        cluster.set_disk_stalled(B, true);
+        cluster.write(client, X);
+        let write = cluster.start_write(client, Y);
+        cluster.write(client, X);
+        check_no_space(cluster, write);
+    });
+}
+
+#[test]
+fn new_data_waits_for_a_majority_of_hung_disks_beside_a_full_one() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        fill_disks(cluster, &[C]);
+        cluster.set_disk_stalled(A, true);
+        cluster.set_disk_stalled(B, true);
+        let overwrite = cluster.start_write(client, X);
+        cluster.check_blocked(overwrite, from_millis(2000));
+        let write = cluster.start_write(client, Y);
+        cluster.check_blocked(write, from_millis(10_000));
+        cluster.restore_all();
+        cluster.finish_write(overwrite);
+        cluster.finish_write(write);
+    });
+}
+
+#[test]
 fn a_short_shortage_fails_no_write() {
     run_scenario(|cluster| {
         let client = cluster.attach_writer(A);

@@ -304,6 +304,11 @@ fn has_all_live_blocks(context: &Context, group: &Group, follower: &Follower) ->
         && config.snapshots.list_cuts().next().is_none()
 }
 
+/// A member with a stalled disk counts as absent. A full one also reports a stall for each entry that it refuses.
+fn is_available(context: &Context, follower: &Follower) -> bool {
+    follower.accepts_new_data(context) || (follower.is_full() && follower.is_reachable(context))
+}
+
 /// Decides whether a quorum has space for a write. `poll` returns the answer of a reachable full member.
 fn poll_full_members(
     context: &mut Context,
@@ -313,23 +318,24 @@ fn poll_full_members(
     let group = replication.get_group();
     // The entries that a skipped or stalled member holds up go to a full one, and would use up its reserve.
     let is_keeping_up = |it: &Follower| it.is_keeping_up(replication.get_log().get_commit_index());
-    if group.has_quorum(|it| !it.is_full() && it.is_reachable(context) && is_keeping_up(it)) {
+    if group.has_quorum(|it| it.accepts_new_data(context) && is_keeping_up(it)) {
         return SpaceVerdict::Admit;
     }
     let (mut results, is_short) = (BTreeMap::new(), group.is_space_short(context));
     for follower in group.get_followers() {
-        let is_reachable = follower.is_reachable(context);
-        let result = if is_reachable && follower.is_full() {
+        let result = if follower.accepts_new_data(context) {
+            (is_short || is_keeping_up(follower)).then_some(true)
+        } else if is_available(context, follower) {
             poll(context, follower)
         } else {
-            (!is_reachable || is_short || is_keeping_up(follower)).then_some(is_reachable)
+            Some(false)
         };
         results.insert(follower.get_member(), result);
     }
     if group.has_quorum(|it| results[&it.get_member()] == Some(true)) {
         SpaceVerdict::Admit
     } else if group.has_quorum(|it| results[&it.get_member()] != Some(false))
-        || !group.has_quorum(|it| it.is_reachable(context))
+        || !group.has_quorum(|it| is_available(context, it))
     {
         SpaceVerdict::Wait
     } else {

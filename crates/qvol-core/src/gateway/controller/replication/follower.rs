@@ -198,6 +198,11 @@ impl Follower {
         self.report.is_some_and(|report| report.is_full)
     }
 
+    /// Whether the member can store new data now. One whose disk hangs still answers leases.
+    pub fn accepts_new_data(&self, context: &Context) -> bool {
+        !self.is_full() && !self.is_stalled() && self.is_reachable(context)
+    }
+
     pub fn lacks_image(&self) -> bool {
         self.report.is_some_and(|report| report.lacks_image)
     }

@@ -140,7 +140,7 @@ impl Group {
     /// Whether a commit needs a member that is full.
     pub fn is_space_short(&self, context: &Context) -> bool {
         self.followers.iter().any(Follower::is_full)
-            && !self.has_quorum(|follower| !follower.is_full() && follower.is_reachable(context))
+            && !self.has_quorum(|follower| follower.accepts_new_data(context))
     }
 
     /// Returns the lowest credit of a full voter. It may get no entry now, and all at a takeover.

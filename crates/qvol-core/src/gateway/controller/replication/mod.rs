@@ -153,9 +153,7 @@ impl Replication {
 
     /// A full member's reserve is kept for the commits that no other quorum can make.
     fn skips_full_members(&self, context: &Context, entry: &Entry) -> bool {
-        let can_store = |it: &Follower| {
-            !it.is_full() && it.is_reachable(context) && it.is_following() && !it.is_stalled()
-        };
+        let can_store = |it: &Follower| it.accepts_new_data(context) && it.is_following();
         entry.operation.get_payload_bytes() > 0
             && self.group.get_followers().iter().any(Follower::is_full)
             && self.group.has_quorum(can_store)

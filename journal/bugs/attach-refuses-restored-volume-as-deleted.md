@@ -1,9 +1,13 @@
-# A running `qvol attach` refuses a restored volume as deleted
+# A running `qvol attach` refused a restored volume as deleted
 
-**Open.** Found by an independent model-run test of the restore of a whole cluster.
+**Found by** an independent model-run test of the restore of a whole cluster.
 
 **Symptom.** A frontend had seen a deletion that the restore undid. It kept refusing `NAME:VOLUME_ID`, while the nodes served it.
 
-**Cause.** `ForgetDeletion` reaches only hosts. Nobody is asked about a deleted route, and each handshake keeps that route cached.
+**Cause.** `ForgetDeletion` reaches only hosts. Nobody was asked about a deleted route, and each handshake kept that route cached.
 
-**Test.** `undone_deletions.frontend_has_seen_the_deletion`, an expected failure.
+**Fix.** If its catalog lists the id, a standalone frontend asks the listed hosts before it refuses. Only a newer config clears the deletion, as before.
+
+**Cost.** Such a refusal takes up to 250 ms longer if a listed host is silent.
+
+**Test.** `undone_deletions.frontend_has_seen_the_deletion`.

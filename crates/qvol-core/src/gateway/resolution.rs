@@ -192,6 +192,9 @@ impl Resolution {
         let candidates = self.list_candidates(context, own_configs);
         let pinned_route = self.selector.id.and_then(|volume| context.routes.get(volume));
         let result = if pinned_route.is_some_and(|route| route.is_deleted) {
+            if self.recheck_deletion(context) {
+                return None;
+            }
             Err(OpenError::DeletedVolume)
         } else if candidates.is_empty() || self.are_all_denied(context, &candidates) {
             Err(self.advance_without_candidates(context, budget)?)
@@ -200,6 +203,20 @@ impl Resolution {
         };
         context.searches.cancel_target(self.get_search_target());
         Some(result)
+    }
+
+    /// Asks the hosts of a deleted volume that the catalog lists, because a restore may have undone the
+    /// deletion, and no `ForgetDeletion` reaches a standalone frontend. Returns whether an answer is pending.
+    fn recheck_deletion(&mut self, context: &mut Context) -> bool {
+        if context.directory.get_own_host().is_some() {
+            return false;
+        }
+        let locations = context.directory.get_catalog().list_locations(&self.selector.name);
+        let listed = locations.filter(|location| self.selector.allows_id(location.volume));
+        for node in Vec::from_iter(listed.flat_map(|location| &location.nodes).copied()) {
+            self.ask_host(context, node);
+        }
+        self.lookup.is_awaiting_host(context.now)
     }
 
     /// Whether the store and all their own hosts lack the `candidates`. A cached listing can outlast the

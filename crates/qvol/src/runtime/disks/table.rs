@@ -70,7 +70,7 @@ impl DiskTable {
     /// `open_slots`, because such a disk may have new replicas.
     pub fn merge_backup(&mut self, backup: &Self, open_slots: &BTreeSet<Slot>) {
         for (slot, saved) in &backup.entries {
-            let is_new = !self.entries.contains_key(slot);
+            let mut is_new = !self.entries.contains_key(slot);
             let entry = self
                 .entries
                 .entry(*slot)
@@ -78,6 +78,11 @@ impl DiskTable {
             let is_open = saved.mode == DiskMode::Removed && open_slots.contains(slot);
             let is_same_disk = entry.id.is_none() || entry.id == saved.id;
             if backup.version > self.version && is_same_disk && !is_open {
+                // The disk was added again, perhaps at another path.
+                if entry.mode == DiskMode::Removed && saved.mode != DiskMode::Removed {
+                    entry.path.clone_from(&saved.path);
+                    is_new = true;
+                }
                 (entry.mode, entry.id) = (saved.mode, saved.id);
             }
             if is_new && let Some(request_id) = backup.added_paths.get(&saved.path) {

@@ -6,6 +6,11 @@
 
 **Cause.** The survey marks up to two hosts unreachable after 300 ms, even if placement needs them (`agent/survey.rs`). Their answer is slow because `gateway/host_status.rs` builds all remaining statuses for each page.
 
-**Open.** No fix was tried. Proposed: wait for late hosts while too few qualify, and build only one page.
+**Fix.** A create is not refused while a host's answer is outstanding, unless that host's last call failed. The same bug failed `full_disks.mapped_overwrite_beside_many_replicas.default_wal` on a busy machine.
+With 1,000 creates on one core, three of five runs had refusals before, and none of three after. No independent test has seen this fix.
 
-**Test.** `dense_hosts.creates_on_healthy_hosts`, an expected failure.
+**Cost.** The first refusal after a host's death takes up to 3 s.
+
+**Open.** The answers are still slow, so a batch took over 30 s from 2,000 or 4,000 replicas a host on two busy cores. Proposed: build only one page.
+
+**Tests.** `create_waits_for_hosts_that_answer_its_survey_late` in `qvol-catalog`. `dense_hosts.creates_on_healthy_hosts` is an expected failure for the duration.

@@ -499,15 +499,21 @@ impl Request<'_> {
             let Err(cause) = context.surveyor.state.borrow().check_placement(spec) else {
                 return Ok(());
             };
-            let is_overdue = context.io.get_time() >= deadline && retry_count >= 3;
+            // A refusal needs the answer of a late host, or the timeout of its call.
+            let is_late = context.surveyor.state.borrow().has_late_host();
+            let is_overdue = context.io.get_time() >= deadline && retry_count >= 3 && !is_late;
             if is_overdue || context.io.get_time() >= self.deadline {
                 return Err(IntentError::Refused(format!(
                     "cannot place volume {}: {cause}. See `qvol host list`",
                     spec.name
                 )));
             }
-            retry_count += 1;
-            self.retry_survey(async || context.surveyor.survey_hosts(RETRY_DELAY).await).await?;
+            // Another survey would count the hosts that have just answered as late again.
+            if !is_late {
+                retry_count += 1;
+                self.retry_survey(async || context.surveyor.survey_hosts(RETRY_DELAY).await)
+                    .await?;
+            }
             context.io.sleep(RETRY_DELAY).await;
         }
     }

@@ -47,6 +47,8 @@ struct Observation {
     reachability: Reachability,
     has_answered: bool,
     is_being_asked: bool,
+    /// Its last call for a status failed. Otherwise, a host that counts as unreachable may only be late.
+    has_failed_call: bool,
     load: DiskLoad,
     /// What a new volume may take of the disk that has most.
     max_available_bytes: u64,
@@ -200,6 +202,11 @@ impl Survey {
         self.hosts.get(&node).is_some_and(|host| host.reachability == Reachability::Unreachable)
     }
 
+    /// Whether a host counts as unreachable only because its answer is still outstanding.
+    pub fn has_late_host(&self) -> bool {
+        self.hosts.values().any(|it| it.is_being_asked && !it.is_awaited() && !it.has_failed_call)
+    }
+
     /// Excludes `node` from placement until it answers a survey again.
     pub fn exclude_host(&mut self, node: NodeId) {
         if let Some(observation) = self.hosts.get_mut(&node) {
@@ -299,7 +306,7 @@ impl Survey {
         let Some(status) = status.filter(|it| it.has_all_disks() || it.get_usable_bytes() > 0)
         else {
             observation.reachability = Reachability::Unreachable;
-            observation.is_being_asked = false;
+            (observation.is_being_asked, observation.has_failed_call) = (false, true);
             return;
         };
         // A host with a failed disk takes replicas on its others, but cannot list all that it holds.
@@ -323,6 +330,7 @@ impl Survey {
             reachability: Reachability::Reachable,
             has_answered: observation.has_answered || status.has_all_disks(),
             is_being_asked: false,
+            has_failed_call: false,
             load,
             max_available_bytes: status
                 .list_active_disks()
@@ -432,6 +440,7 @@ impl Surveyor {
                 reachability: Reachability::Unknown,
                 has_answered: false,
                 is_being_asked: false,
+                has_failed_call: false,
                 load: DiskLoad::default(),
                 max_available_bytes: 0,
                 images: BTreeSet::new(),

@@ -348,3 +348,16 @@ fn a_tenant_cancels_only_its_own_pending_create() {
     assert_eq!(cancel(red), Ok(OperationReply::Done));
     assert_eq!(cluster.list_intents(), []);
 }
+
+#[test]
+fn create_waits_for_hosts_that_answer_its_survey_late() {
+    let mut cluster = Cluster::new(3);
+    cluster.create_volumes(1);
+    cluster.run_for(from_secs(30));
+    // Longer than a create waits for hosts to qualify, and shorter than a call's timeout.
+    cluster.message_delays.extend([1, 2].map(|index| (index, from_secs(14) / 5)));
+    let token = cluster.start_create(0, "late", &[]);
+    cluster.run_for(from_secs(5) / 2);
+    cluster.message_delays.clear();
+    get_single_location(cluster.wait_for_result(token)).unwrap();
+}

@@ -18,6 +18,20 @@ Uniform writes to 200 GB stay in place: each costs a leaf's read anyway, and the
 The gain is 2.0 to 2.9 times, and misses the aim of 3. Each write now puts about 10 KiB on the device, and the three engines use 2.4 of the 3.1 GB/s that large writes reach.
 A burst that goes on stops appending once the files have about 2.4 times the data. No run was that long.
 
+## When a burst starts to append
+
+At first the closing of a generation decided. But only a write-back can fall behind, so each burst's first generation, 96 MiB, was written in place while the writers waited.
+That was [the loss of 16 to 28% in runs of 3 s](cost-against-0.3.0.md). Now the running write-back starts to append when the credit runs out.
+
+| 16,384 uniform writes at depth 256, on a simulated device with a WAL of 32 MiB | ms |
+|---|---|
+| In place | 435 |
+| Decided when a generation is closed | 217 |
+| **Decided during the write-back** | 156 |
+| Always appended, as in 011c162 | 144 |
+
+The test is `first_write_back_of_a_burst_appends_once_it_falls_behind`.
+
 ## What failed
 
 **Appending instead of logging** (commit 20953079) writes each block once. It needs two durable writes in a row, the first to a new extent of the file system: 48k and 49k a second against 62k and 64k at depth 256, and 31k against 41k at depth 32.

@@ -31,8 +31,6 @@ pub struct OpenGeneration {
     discarded_block_count: u64,
     /// Of the writes that were too small for an extent.
     small_block_count: u64,
-    /// Writers have waited for a write-back, or would have without appending.
-    pub needs_faster_write_back: bool,
 }
 
 impl OpenGeneration {
@@ -51,14 +49,12 @@ impl OpenGeneration {
         self.small_block_count += block_count;
     }
 
-    /// Whether it is full, and its small writes came at `min_rate` blocks a second or more. While writing
-    /// in place keeps up with them, appending would only add the files' growth and the rewriting.
+    /// Whether it is full, and its small writes came at `min_rate` blocks a second or more.
     pub fn is_burst(&self, wal: &Wal, min_rate: u64) -> bool {
         let duration = self.change_times.map_or(Duration::ZERO, |(first, last)| last - first);
         let min_count = duration.as_secs_f64() * min_rate as f64;
         min_rate == 0
             || (min_rate < u64::MAX
-                && self.needs_faster_write_back
                 && self.is_full(wal)
                 && self.small_block_count as f64 > min_count)
     }

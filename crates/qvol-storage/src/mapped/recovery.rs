@@ -136,6 +136,7 @@ pub fn recover(disk: &mut impl Disk, options: EngineOptions) -> Result<Recovered
         has_layer_work: false,
         deferred_discard_count: 0,
         is_checkpoint_awaited: false,
+        needs_faster_write_back: false,
     };
     if let Some((file, bytes)) = list_missing_bytes(region_count, &file_lengths).next() {
         let Range { start, end } = bytes;

@@ -92,6 +92,9 @@ pub struct Store {
     pub deferred_discard_count: usize,
     /// Writes or discards wait for the next checkpoint, or soon will.
     pub is_checkpoint_awaited: bool,
+    /// The writers of the current burst have run out of credit. Until then, appending would only add
+    /// the files' growth and the rewriting.
+    pub needs_faster_write_back: bool,
 }
 
 pub fn describe_lost_page(subtree: &Subtree) -> String {

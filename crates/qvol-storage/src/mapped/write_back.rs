@@ -47,7 +47,7 @@ pub struct WriteBack {
     garbage_page_count: usize,
     /// The result of [`Changes::get_freed_counts`] before any garbage was freed.
     base_counts: Option<(usize, usize)>,
-    /// Sorted. The generation's claims cover their new blocks.
+    /// Sorted. They append while [`Store::needs_faster_write_back`]. The generation's claims cover their new blocks.
     appending_replicas: Vec<ReplicaId>,
     spill: Spill,
     changes: Changes,
@@ -122,7 +122,8 @@ impl WriteBack {
     /// Works until `max_queued_count` requests are queued, or for a bounded time.
     pub fn advance(&mut self, store: &mut Store, max_queued_count: usize) {
         let fills_gaps = store.space.is_fragmented(&store.allocator);
-        let Store { state, archive, map, allocator, fragments, .. } = store;
+        let Store { state, archive, map, allocator, fragments, needs_faster_write_back, .. } =
+            store;
         let get_tree = |id| state.replicas.get(&id).unwrap_or(archive.get_replica());
         let (mut cost, mut waiting_count) = (0, 0);
         while cost < MAX_CALL_COST
@@ -143,7 +144,8 @@ impl WriteBack {
                 layered.as_ref().map_or(1, |it| it.get_tree().layers.get_first_visible_version());
             // The WAL cannot repeat a write of the archive.
             let may_overwrite = *id != ARCHIVE_ID;
-            let is_appending = self.appending_replicas.binary_search(id).is_ok();
+            let is_appending =
+                *needs_faster_write_back && self.appending_replicas.binary_search(id).is_ok();
             let fragments =
                 (may_overwrite && get_tree(*id).can_be_rewritten()).then_some(&mut *fragments);
             let mut writer = Writer {

@@ -11,7 +11,7 @@ use qvol_core::{
     BLOCK_BYTES, BlockContent, LIVE_CUT, Layers, LogIndex, Query, QueryResult, ReplicaId, Storage,
     StorageError,
 };
-use qvol_storage::EngineOptions;
+use qvol_storage::{DeviceCosts, EngineOptions};
 use rangemap::RangeSet;
 
 use crate::{
@@ -200,6 +200,42 @@ fn only_a_dense_burst_is_appended_and_it_is_rewritten_afterwards() {
     assert!(appended_count > 500 && rewritten_count == 16, "{appended_count}, {rewritten_count}");
     assert_eq!(count_extents_after_burst(BLOCK_COUNT, 1_000_000), [16; 2]);
     assert_eq!(count_extents_after_burst(64 * BLOCK_COUNT, 100), [1024; 2]);
+}
+
+/// Returns the simulated time of uniform overwrites that fill the WAL twice, at a depth of 256.
+fn measure_burst(min_append_rate: u64) -> Duration {
+    const END: u64 = 32_768;
+    let options = EngineOptions::default();
+    let mut harness =
+        Harness::create(EngineOptions { wal_bytes: 32 * MIB, min_append_rate, ..options });
+    for start in (0..END).step_by(64) {
+        harness.run_until(|harness| harness.has_credit());
+        harness.write(FIRST, start..start + 64, 1);
+    }
+    harness.checkpoint();
+    harness.get_disk_mut().set_costs(DeviceCosts {
+        request_time: Duration::from_micros(30),
+        mebibyte_time: Duration::from_micros(1000),
+        ..DeviceCosts::default()
+    });
+    let (mut rng, start_time) = (Rng::with_seed(1), harness.now);
+    for count in 1..=END / 2 {
+        harness.run_until(|harness| harness.has_credit());
+        let (index, block) = (END / 64 + count, rng.u64(..END));
+        harness.append_entry(FIRST, build_entry(index, build_write(block..block + 1, 2))).unwrap();
+        harness.commit_entries(FIRST, index);
+        if count % 256 == 0 {
+            harness.sync();
+        }
+    }
+    harness.now - start_time
+}
+
+#[test]
+fn first_write_back_of_a_burst_appends_once_it_falls_behind() {
+    let [appended, actual, in_place] = [0, 12_000, u64::MAX].map(measure_burst);
+    let is_fast = actual < appended * 5 / 4 && actual < in_place / 2;
+    assert!(is_fast, "{appended:?}, {actual:?}, {in_place:?}");
 }
 
 #[test]

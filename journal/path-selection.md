@@ -67,3 +67,38 @@ trials must tell that from a busy host.
 
 Under 5% loss on all paths of a host, a relay now and then passes a probe by luck, and then fails. The path then rechecked the relay, and only afterwards the direct route: 12 s after a relapse.
 It now rechecks the direct route first, and the relay only if that fails.
+
+## Prechecks
+
+A symptom was thought to be cheap. On 496 machines it was not: a machine whose CPU is stolen looks like a cut path to each of its 190 peers, and their trials [flooded it](bugs/route-trials-flood-starved-host.md).
+
+| Option | Verdict |
+|---|---|
+| Start with the current route and one relay, then back off | Not built. Each sender still dials twice at the worst moment, and a real fault whose first relay fails waits 150 ms longer |
+| Learn a longer timeout from stalls that end by themselves | Not built. The first stall floods, and so does each longer one |
+| Send samples over the relay's existing link | Not built. A lost sample blocks that link |
+| **Ask the peer and six helpers, over existing links, whether the peer answers** | Chosen. It is SWIM's indirect ping. A helper sends one echo for all that ask, and all prefer the same helpers |
+
+The precheck starts after half of the stall's timeout, so its result is there when the trial is due.
+
+| The precheck shows | Conclusion |
+|---|---|
+| The peer has answered, and the stall goes on | The path is faulty: a trial |
+| Helpers reply, and the peer answers none of them | The peer is down or paused, which leases handle. The helpers may be cut off too, so there is a trial every 250 ms for each link: about 28 connections a second from all senders together |
+| Nobody replies | This node is cut off, or the others are older: a trial. A late reply shows that this machine had only paused, and ends the fault that the trial found |
+| For a slow path: no helper is three times as fast as the peer's own answer | No trial |
+
+An answer carries the peer's scheduling delay, and four times that is the least timeout of a stall or a probe.
+
+One run each, on a machine with a load average of 70 to 220. *Stopped* is for 150 ms of every 200.
+
+| Case | Before | After |
+|---|---|---|
+| 24 hosts under load: dials a second of all | 2.2 | 0 |
+| One's process is stopped: dials a second to it, and of all | 21, 39 | 0, 0 |
+| Its incoming packets wait too | 127, 249, and `path_failing` | 0, 0 |
+| 6 of 18 machines stop at random, for half of the time: dials a second of all | 286 | 0.2 |
+| Changes of route in those 25 s | 96 | 0 |
+| Status reports `path_failing` | 16 of 16 times | 0 of 17 |
+
+The parts were not measured apart. The faults of the first table cost 52 to 322 ms on that machine, and the relay's pause 383 ms.

@@ -2,10 +2,13 @@
 
 **Found by** an independent model-run test on 496 machines, and reproduced on one.
 
-**Symptom.** While a hypervisor withholds a machine's CPU, each of its peers dials it about five times a second. In the fleet that was up to 900 connections a second, and its guests stalled for 15.7 s. The small case shows no such stall.
+**Symptom.** While a hypervisor withheld a machine's CPU, each of its peers dialed it about five times a second. In the fleet that was up to 900 connections a second, and its guests stalled for 15.7 s.
+Status reported `path_failing` for sound paths, and `ok-to-stop` then blocked a rolling upgrade.
 
-**Cause.** A stopped kernel acknowledges nothing, so the path counts as stalled after 100 ms. Each peer then starts a trial of up to seven connections, with a backoff of its own (`paths/selector.rs`).
+**Cause.** A stopped kernel acknowledges nothing, so the path counted as stalled after 100 ms. Each peer started a trial of up to seven connections. If the machine stopped again during it, the peer counted as impaired or got a relay, and was then rechecked every second.
 
-**Open.** No fix was tried. Proposed: start a trial with the current route and one relay. If both fail, let all probes to that peer share a backoff whose cap grows with the peer count.
+**Fix.** A trial needs evidence that the peer runs while the path is late, which a [precheck](../path-selection.md#prechecks) collects over existing links. Without it, trials and rechecks have a budget for all senders together.
 
-**Test.** `route_trials.machine_loses_cpu`, an expected failure.
+**Cost.** Two new frames, which 011c162 skips. In a cluster with many links, a faulty direct path is rechecked every 100 ms for each link instead of every second, so its report ends later.
+
+**Tests.** `route_trials.machine_loses_cpu`, and in `paths/tests.rs` `a_machine_that_pauses_is_neither_probed_nor_reported`, `the_probes_of_a_silent_peer_do_not_grow_with_its_senders` and `a_late_reply_ends_the_fault_that_this_machines_pause_has_caused`.

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use qvol_core::paths::{SLOW_ROUND_TRIP, STALL_TIMEOUT, Symptom};
+use qvol_core::paths::{SLOW_ROUND_TRIP, Symptom};
 
 /// A probe's sample. It is large enough for a rate cap to show in its round trip.
 pub const MAX_SAMPLE_BYTES: usize = 64 << 10;
@@ -62,24 +62,24 @@ impl PathMonitor {
         self.is_kernel_round_trip_slow
     }
 
-    /// Whether an echo was slow, and the next decides whether that is a symptom.
+    /// Whether an echo was slow, and the next decides whether that is a symptom or outlasts its precheck.
     pub fn has_unconfirmed_delay(&self) -> bool {
-        (1..MIN_SLOW_ECHO_COUNT).contains(&self.slow_echo_count)
+        (1..=MIN_SLOW_ECHO_COUNT).contains(&self.slow_echo_count)
     }
 
     pub fn get_sampled_at(&self) -> Option<Instant> {
         self.sampled_at
     }
 
-    /// Returns whether the peer's kernel has acknowledged nothing for [`STALL_TIMEOUT`].
-    pub fn record_tcp_info(&mut self, info: &libc::tcp_info, now: Instant) -> bool {
+    /// Returns since when the peer's kernel has acknowledged none of the data in flight.
+    pub fn record_tcp_info(&mut self, info: &libc::tcp_info, now: Instant) -> Option<Instant> {
         let acked_bytes = info.tcpi_bytes_acked;
         let backlog = self.backlog.filter(|(bytes, _)| *bytes == acked_bytes);
         self.backlog = (info.tcpi_unacked > 0)
             .then(|| backlog.unwrap_or_else(|| (acked_bytes, read_wait_start(now))));
         self.is_kernel_round_trip_slow =
             Duration::from_micros(info.tcpi_rtt.into()) >= SLOW_ROUND_TRIP;
-        self.backlog.is_some_and(|(_, since)| now >= since + STALL_TIMEOUT)
+        self.backlog.map(|(_, since)| since)
     }
 
     /// Returns whether messages have been written over `duration` since `received_at`.

@@ -14,6 +14,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream, unix::SourceFd};
+use qvol_core::paths::{PrecheckReply, PrecheckRequest};
 use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
 
@@ -48,6 +49,8 @@ pub enum Input {
     EchoRequest(Bytes),
     /// With the scheduling delay of the peer's thread.
     EchoReply(Duration),
+    PrecheckRequest(PrecheckRequest),
+    PrecheckReply(PrecheckReply),
     /// A frame that only a later release knows.
     UnknownFrame,
     /// The peer closes an idle connection.
@@ -272,6 +275,11 @@ impl Stream {
         Ok(())
     }
 
+    /// Drops `frame` while earlier output waits, so a peer that does not read costs no memory.
+    pub fn write_unless_blocked(&mut self, frame: Frame) -> Result<(), ConnectionError> {
+        if self.is_blocked() { Ok(()) } else { self.write_echo(frame) }
+    }
+
     fn write_echo(&mut self, frame: Frame) -> Result<(), ConnectionError> {
         if self.has_write_task() {
             self.waiting_echoes.push(frame);
@@ -469,6 +477,8 @@ impl Session {
                     Frame::EchoReply { scheduling_delay, .. } => {
                         inputs.push(Input::EchoReply(scheduling_delay))
                     }
+                    Frame::PrecheckRequest(it) => inputs.push(Input::PrecheckRequest(it)),
+                    Frame::PrecheckReply(it) => inputs.push(Input::PrecheckReply(it)),
                     Frame::Ping => self.unanswered_ping_count += 1,
                     Frame::Pong { ping_count } => (self.window.record_pong(ping_count, now))
                         .ok_or(ConnectionError::Protocol("a pong answers no ping"))?,

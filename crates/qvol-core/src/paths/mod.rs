@@ -1,9 +1,10 @@
 //! Chooses the route to each peer, direct or through one other host, by the samples that it completes.
 //! See `journal/path-selection.md`.
 //!
-//! The transport reports symptoms, runs the probes and reconnects. A symptom only starts a trial, so
-//! a false one costs a probe and changes nothing.
+//! The transport reports symptoms, runs the probes and reconnects. A symptom only starts a precheck,
+//! and then perhaps a trial, so a false one costs a few frames and changes nothing.
 
+mod precheck;
 mod selector;
 #[cfg(test)]
 mod tests;
@@ -13,11 +14,18 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::selector::PathSelector;
+pub use self::{
+    precheck::{PrecheckReply, PrecheckRequest, PrecheckResult},
+    selector::PathSelector,
+};
 use crate::NodeId;
 
-/// Data that is unacknowledged for this long is a symptom. A delayed acknowledgement takes 40 ms.
+/// Data that is unacknowledged for this long may start a trial.
 pub const STALL_TIMEOUT: Duration = Duration::from_millis(100);
+/// It starts a precheck, whose result is thus known in time. A delayed acknowledgement takes 40 ms.
+pub const PRECHECK_DELAY: Duration = Duration::from_millis(48);
+/// A single wait for a CPU can take this many times the mean.
+pub const CPU_WAIT_FACTOR: u32 = 4;
 /// A probe fails after this long without input. TCP repeats a lost last packet after 200 ms, so a
 /// lossy path fails too.
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(150);
@@ -39,10 +47,18 @@ pub struct PeerRoute {
 pub enum Symptom {
     /// A round trip exceeds [`SLOW_ROUND_TRIP`], or a dial has failed.
     Slow,
-    /// The peer's process has not answered within [`STALL_TIMEOUT`]. It may only be busy.
+    /// The peer's process has not answered within [`PRECHECK_DELAY`]. It may only be busy.
     Unanswered,
-    /// The peer's kernel has not acknowledged data within [`STALL_TIMEOUT`].
+    /// The peer's kernel has not acknowledged data within [`PRECHECK_DELAY`].
     Stalled,
+}
+
+/// The possible relays, in the order in which to try them.
+#[derive(Clone, Debug, Default)]
+pub struct RelayCandidates {
+    pub hosts: Vec<NodeId>,
+    /// This many of the first have a link to this node.
+    pub linked_count: usize,
 }
 
 /// A connection of its own, which exchanges full-sized samples with `peer`.
@@ -64,6 +80,8 @@ pub enum ProbeProgress {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PathAction {
+    /// Over the control link to this node, if that is up. See [`PathSelector::record_precheck_reply`].
+    SendPrecheck(NodeId, PrecheckRequest),
     /// Must be answered by [`PathSelector::finish_probe`], unless it is cancelled.
     StartProbe(Probe),
     CancelProbe(Probe),

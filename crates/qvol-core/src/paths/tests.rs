@@ -16,6 +16,14 @@ struct Fixture {
     /// The routes whose probes return a sample before they fail.
     lossy_relays: Vec<Option<NodeId>>,
     relay_history: Vec<Option<NodeId>>,
+    /// Without links there are no prechecks.
+    linked_count: usize,
+    /// The nodes that reply to prechecks.
+    is_replying: fn(NodeId) -> bool,
+    /// The requests that wait for a route to the peer.
+    prechecks: Vec<(NodeId, PrecheckRequest)>,
+    precheck_count: usize,
+    late_since: Option<Duration>,
 }
 
 impl Fixture {
@@ -30,7 +38,16 @@ impl Fixture {
             probe_count: 0,
             lossy_relays: Vec::new(),
             relay_history,
+            linked_count: 0,
+            is_replying: |_| true,
+            prechecks: Vec::new(),
+            precheck_count: 0,
+            late_since: None,
         }
+    }
+
+    fn with_links(host_count: u64) -> Self {
+        Self { linked_count: host_count as usize, ..Self::new(host_count) }
     }
 
     /// `measure` gives a relay's round trip. `symptom` is reported while the route in use is not fast.
@@ -45,15 +62,38 @@ impl Fixture {
             self.now += STEP;
             let (selector, now) = (&mut self.selector, self.now);
             if measure(selector.get_route(PEER).relay) != FAST {
-                let list_hosts = || (0..self.host_count).map(NodeId).collect();
-                selector.record_symptom(PEER, symptom, now, list_hosts);
+                let hosts = Vec::from_iter((0..self.host_count).map(NodeId));
+                let relays = RelayCandidates { hosts, linked_count: self.linked_count };
+                let wait = *self.late_since.get_or_insert(now)..now;
+                let wait = (self.linked_count > 0 && symptom > Symptom::Slow).then_some(wait);
+                selector.record_symptom(PEER, symptom, wait, now, || relays.clone());
+            } else {
+                self.late_since = None;
             }
+            self.prechecks.retain(|(node, request)| {
+                let Some(delay) = measure(Some(*node).filter(|it| *it != PEER)) else {
+                    return true;
+                };
+                let result = PrecheckResult::Answered(Duration::ZERO);
+                let reply = PrecheckReply { id: request.id, peer: PEER, result };
+                selector.record_precheck_reply(*node, reply, now - STEP + delay);
+                false
+            });
             for (_, probe, result) in self.probes.extract_if(.., |(end, ..)| *end <= now) {
                 selector.finish_probe(probe, result, now);
             }
             selector.poll(now);
             while let Some(action) = selector.pop_action() {
                 match action {
+                    PathAction::SendPrecheck(node, request) => {
+                        self.precheck_count += 1;
+                        self.prechecks.push((node, request));
+                        if node != PEER && (self.is_replying)(node) {
+                            let result = PrecheckResult::Pending;
+                            let reply = PrecheckReply { id: request.id, peer: PEER, result };
+                            selector.record_precheck_reply(node, reply, now);
+                        }
+                    }
                     PathAction::StartProbe(probe) => {
                         let result = measure(probe.relay);
                         self.probes.push((now + result.unwrap_or(PROBE_TIMEOUT), probe, result));
@@ -196,4 +236,64 @@ fn a_starved_node_probes_seldom_and_leaves_a_slow_path_after_two_trials() {
     assert_eq!((fixture.probe_count, fixture.relay_history.len()), (3, 0));
     fixture.run(2000, Symptom::Slow, measure);
     assert_eq!(fixture.relay_history, [Some(NodeId(2))]);
+}
+
+#[test]
+fn a_machine_that_pauses_is_neither_probed_nor_reported() {
+    for (host_count, pause_millis) in [(4, 150), (10, 1500), (160, 20_000)] {
+        let mut fixture = Fixture::with_links(host_count);
+        for _ in 0..20 {
+            fixture.run(pause_millis, Symptom::Stalled, |_| None);
+            assert_eq!(fixture.selector.list_faults(), []);
+            fixture.run(50, Symptom::Stalled, |_| FAST);
+        }
+        assert_eq!(fixture.probe_count, 0, "{host_count} hosts");
+    }
+}
+
+#[test]
+fn a_precheck_does_not_delay_the_trial_of_a_stalled_path() {
+    for is_replying in [|_| true, |_| false] {
+        let mut fixture = Fixture { is_replying, ..Fixture::with_links(160) };
+        fixture.run(160, Symptom::Stalled, |relay| relay.and(FAST));
+        assert!(matches!(fixture.relay_history[..], [Some(_)]));
+    }
+}
+
+#[test]
+fn the_probes_of_a_silent_peer_do_not_grow_with_its_senders() {
+    for host_count in [16, 160, 1600] {
+        let mut fixture = Fixture::with_links(host_count);
+        fixture.run(1_000_000, Symptom::Stalled, |_| None);
+        let total_rate = fixture.probe_count * host_count as usize / 1000;
+        assert!((1..=40).contains(&total_rate), "{host_count} hosts: {total_rate} a second");
+        assert!(fixture.precheck_count < 2000, "{}", fixture.precheck_count);
+    }
+}
+
+#[test]
+fn a_late_reply_ends_the_fault_that_this_machines_pause_has_caused() {
+    let mut fixture = Fixture { is_replying: |_| false, ..Fixture::with_links(160) };
+    fixture.run(300, Symptom::Stalled, |_| None);
+    assert_eq!(fixture.selector.list_faults(), [PathFault { peer: PEER, relay: None }]);
+    fixture.run(20, Symptom::Stalled, |_| FAST);
+    assert_eq!((fixture.selector.list_faults(), fixture.probe_count), (vec![], 1));
+}
+
+#[test]
+fn a_slow_path_is_probed_only_if_a_helper_is_much_faster() {
+    for (relay_millis, expected_change_count) in [(8, 0), (2, 1)] {
+        let mut fixture = Fixture::with_links(160);
+        let measure = |relay: Option<_>| Some(from_millis(relay.map_or(10, |_| relay_millis)));
+        fixture.run(60_000, Symptom::Slow, measure);
+        assert_eq!(fixture.relay_history.len(), expected_change_count, "{relay_millis} ms");
+        assert_eq!(fixture.probe_count > 0, expected_change_count > 0);
+    }
+}
+
+#[test]
+fn helpers_that_are_cut_off_too_do_not_hide_the_only_relay() {
+    let mut fixture = Fixture::with_links(30);
+    fixture.run(5000, Symptom::Stalled, |relay| relay.filter(|it| it.0 == 29).and(FAST));
+    assert_eq!(fixture.relay_history, [Some(NodeId(29))]);
 }

@@ -16,7 +16,7 @@ const GROUP_INTERVAL: Duration = PROBE_TIMEOUT.checked_div(6).unwrap();
 const GROUP_SIZE: usize = 3;
 pub(super) const MAX_ALTERNATIVE_COUNT: usize = 2 * GROUP_SIZE;
 /// A route that works is left only for one that is this many times as fast.
-const MIN_SPEEDUP: u32 = 3;
+pub(super) const MIN_SPEEDUP: u32 = 3;
 
 /// What the selector has yet to hand to the transport.
 #[derive(Debug, Default)]

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use qvol_core::{
     Channel,
-    paths::{PROBE_TIMEOUT, PathAction, PathSelector, Probe, STALL_TIMEOUT, Symptom},
+    paths::{
+        PROBE_TIMEOUT, PathAction, PathSelector, PrecheckReply, PrecheckRequest, PrecheckResult,
+        Probe, RelayCandidates, STALL_TIMEOUT, Symptom,
+    },
 };
 
 use super::{NodeIndex, Task, World};
@@ -37,8 +40,10 @@ type ProbeResult = Result<Duration, Symptom>;
 /// What the transport of one process knows.
 pub(super) struct PathState {
     selector: PathSelector,
-    /// By peer: the symptom, and from when until when it shows.
-    symptoms: BTreeMap<NodeIndex, (Symptom, std::ops::Range<Duration>)>,
+    /// By peer: the symptom, the start of its wait, and from when until when it shows.
+    symptoms: BTreeMap<NodeIndex, (Symptom, Duration, std::ops::Range<Duration>)>,
+    /// With their arrival and their sender.
+    precheck_replies: Vec<(Duration, NodeIndex, PrecheckReply)>,
     /// With their end and their result.
     probes: Vec<(Duration, Probe, ProbeResult)>,
     /// The one scheduled [`Task::CheckPaths`] that counts.
@@ -47,7 +52,13 @@ pub(super) struct PathState {
 
 impl PathState {
     pub fn new(selector: PathSelector) -> Self {
-        Self { selector, symptoms: BTreeMap::new(), probes: Vec::new(), check_at: None }
+        Self {
+            selector,
+            symptoms: BTreeMap::new(),
+            precheck_replies: Vec::new(),
+            probes: Vec::new(),
+            check_at: None,
+        }
     }
 }
 
@@ -124,11 +135,15 @@ impl World {
             _ => return delay,
         };
         let (observer, peer) = if self.is_host(to) { (from, to) } else { (to, from) };
-        let start = self.get_time() + STALL_TIMEOUT + self.rng.draw_duration(CHECK_INTERVAL);
+        let since = self.get_time() + self.rng.draw_duration(CHECK_INTERVAL);
+        let start = since + if symptom == Symptom::Slow { STALL_TIMEOUT } else { CHECK_INTERVAL };
         // A connection that has lost a message stays stalled until the kernel gives up.
-        let end = start + if delay.is_some() { CHECK_INTERVAL } else { from_millis(2000) };
+        let end = since
+            + STALL_TIMEOUT
+            + if delay.is_some() { CHECK_INTERVAL } else { from_millis(2000) };
         if let Some(state) = self.get_path_state(observer) {
-            let (worst, period) = state.symptoms.entry(peer).or_insert((symptom, start..end));
+            let (worst, _, period) =
+                state.symptoms.entry(peer).or_insert((symptom, since, start..end));
             (*worst, period.end) = (symptom.max(*worst), end.max(period.end));
             self.schedule_path_check(observer, start);
         }
@@ -152,24 +167,33 @@ impl World {
         if state.check_at.take_if(|at| *at == now).is_none() {
             return;
         }
-        let PathState { selector, symptoms, probes, .. } = state;
+        let PathState { selector, symptoms, precheck_replies, probes, .. } = state;
+        precheck_replies.sort_by_key(|(time, ..)| *time);
+        for (time, from, reply) in precheck_replies.extract_if(.., |(time, ..)| *time <= now) {
+            selector.record_precheck_reply(ids[from], reply, time);
+        }
         for (_, probe, result) in probes.extract_if(.., |(end, ..)| *end <= now) {
             if result == Err(Symptom::Stalled) {
                 selector.record_stall(probe);
             }
             selector.finish_probe(probe, result.ok(), now);
         }
-        symptoms.retain(|_, (_, period)| now < period.end);
-        for (peer, (symptom, period)) in symptoms.iter_mut().filter(|(_, it)| it.1.start <= now) {
+        symptoms.retain(|_, (.., period)| now < period.end);
+        for (peer, (symptom, since, period)) in
+            symptoms.iter_mut().filter(|(_, it)| it.2.start <= now)
+        {
             period.start = now + CHECK_INTERVAL;
-            selector.record_symptom(ids[*peer], *symptom, now, || ids[..host_count].to_vec());
+            let list_relays =
+                || RelayCandidates { hosts: ids[..host_count].to_vec(), linked_count: host_count };
+            selector.record_symptom(ids[*peer], *symptom, Some(*since..now), now, list_relays);
         }
         selector.poll(now);
         for action in Vec::from_iter(std::iter::from_fn(|| selector.pop_action())) {
             self.run_path_action(node, action);
         }
         let state = self.get_path_state(node).expect("the node runs");
-        let times = (state.symptoms.values().map(|(_, period)| period.start))
+        let times = (state.symptoms.values().map(|(.., period)| period.start))
+            .chain(state.precheck_replies.iter().map(|(time, ..)| *time))
             .chain(state.probes.iter().map(|(end, ..)| *end))
             .chain(state.selector.get_deadline());
         let (deadline, faults) = (times.min(), state.selector.list_faults());
@@ -181,6 +205,9 @@ impl World {
         self.trace(format_args!("n{node} {action:?}"));
         let (now, id) = (self.get_time(), self.get_node_id(node));
         match action {
+            PathAction::SendPrecheck(helper, request) => {
+                self.run_precheck(node, self.get_node_index(helper), request)
+            }
             PathAction::StartProbe(probe) => {
                 let (duration, result) = self.run_probe(node, probe);
                 let state = self.get_path_state(node).expect("the node runs");
@@ -201,6 +228,32 @@ impl World {
                     self.schedule_path_check(peer, now);
                 }
             }
+        }
+    }
+
+    /// Returns the round trip of a small frame on the route in use, or `None` if it is not answered.
+    fn exchange_frames(&mut self, from: NodeIndex, to: NodeIndex) -> Option<Duration> {
+        let relay = self.find_relay(from, to);
+        let [_, request] = self.cross_hops([from, to], relay, 0);
+        let [_, reply] = self.cross_hops([to, from], relay, 0);
+        let latency = self.link_conditions.latency[Channel::Control as usize] * 2;
+        Some(request? + reply? + latency).filter(|_| self.is_responsive(to))
+    }
+
+    fn run_precheck(&mut self, node: NodeIndex, helper: NodeIndex, request: PrecheckRequest) {
+        let (now, peer) = (self.get_time(), self.get_node_index(request.peer));
+        let Some(first) = self.exchange_frames(node, helper) else { return };
+        let is_direct = helper != peer && self.find_relay(helper, peer).is_none();
+        let second =
+            if helper == peer { Some(Duration::ZERO) } else { self.exchange_frames(helper, peer) };
+        let results = [
+            is_direct.then_some((first, PrecheckResult::Pending)),
+            second.map(|second| (first + second, PrecheckResult::Answered(Duration::ZERO))),
+        ];
+        let state = self.get_path_state(node).expect("the node runs");
+        for (delay, result) in results.into_iter().flatten() {
+            let reply = PrecheckReply { id: request.id, peer: request.peer, result };
+            state.precheck_replies.push((now + delay, helper, reply));
         }
     }
 

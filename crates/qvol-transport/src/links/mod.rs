@@ -16,6 +16,7 @@ mod log;
 mod one_way;
 mod paths;
 mod peer;
+mod prechecks;
 mod probes;
 mod relay;
 mod resolver;

@@ -2,10 +2,13 @@
 
 use qvol_core::{
     flow::SchedulingDelay,
-    paths::{PathAction, PathFault, PathSelector, Probe, ProbeProgress, STALL_TIMEOUT, Symptom},
+    paths::{
+        CPU_WAIT_FACTOR, PRECHECK_DELAY, PROBE_TIMEOUT, PathAction, PathFault, PathSelector,
+        PrecheckReply, Probe, ProbeProgress, RelayCandidates, STALL_TIMEOUT, Symptom,
+    },
 };
 
-use super::*;
+use super::{prechecks::Prechecks, *};
 use crate::{
     path_monitor::{Activity, MAX_ONE_WAY_DURATION},
     read_tcp_info,
@@ -21,8 +24,6 @@ const SAMPLE_BYTES: usize = 12 << 10;
 /// lightly used link that figure is mostly the peer's delayed acknowledgement.
 const DELAY_ECHO_INTERVAL: Duration = Duration::from_millis(250);
 const OVERLOADED_INTERVAL_FACTOR: u32 = 5;
-/// A single wait for a CPU can take this many times the mean.
-const CPU_WAIT_FACTOR: u32 = 4;
 /// Ends a connection that a proxy acknowledges and does not forward. As long as for a handshake, and
 /// for the same reason.
 pub(super) const ECHO_TIMEOUT: Duration = HANDSHAKE_TIMEOUT;
@@ -39,6 +40,7 @@ pub(super) struct Paths {
     scheduling_delay: SchedulingDelay,
     is_overloaded: bool,
     faults: Arc<[PathFault]>,
+    pub prechecks: Prechecks,
 }
 
 impl Paths {
@@ -53,6 +55,7 @@ impl Paths {
             scheduling_delay: SchedulingDelay::default(),
             is_overloaded: false,
             faults: Arc::default(),
+            prechecks: Prechecks::default(),
         }
     }
 
@@ -87,6 +90,21 @@ impl Paths {
         self.get_scheduling_delay().saturating_add(peer_delay).saturating_mul(CPU_WAIT_FACTOR)
     }
 
+    /// Returns how long a probe of `peer` may go without input.
+    pub fn get_probe_timeout(&self, peer: NodeId, uptime: Duration) -> Duration {
+        self.selector.get_stall_timeout(peer, uptime).max(PROBE_TIMEOUT)
+    }
+
+    pub fn record_peer_delay(&mut self, peer: NodeId, delay: Duration, uptime: Duration) {
+        self.selector.record_peer_delay(peer, delay, uptime);
+    }
+
+    pub fn record_precheck_reply(&mut self, from: NodeId, reply: PrecheckReply, uptime: Duration) {
+        self.selector.record_precheck_reply(from, reply, uptime);
+        // It may end a fault.
+        self.has_selector_input |= self.selector_deadline.is_some();
+    }
+
     pub fn record_progress(&mut self, probe: Probe, progress: ProbeProgress) {
         self.selector.record_progress(probe, progress);
     }
@@ -102,6 +120,8 @@ impl Paths {
 }
 
 impl Connection {
+    /// Also returns the start of the wait.
+    ///
     /// `has_blind_spot`: this side's kernel does not see every loss, and no other node acts on it.
     fn find_symptom(
         &mut self,
@@ -109,20 +129,26 @@ impl Connection {
         has_blind_spot: bool,
         cpu_wait: Duration,
         now: Instant,
-    ) -> Option<Symptom> {
+    ) -> Option<(Symptom, Instant)> {
         let is_opening = self.state == ConnectionState::Opening;
         if activity == Activity::None && !is_opening && !self.monitor.is_waiting() {
             return None;
         }
         let info = read_tcp_info(self.stream.get_socket()).ok()?;
-        if self.monitor.record_tcp_info(&info, now) {
-            return Some(Symptom::Stalled);
+        if let Some(since) = self.monitor.record_tcp_info(&info, now)
+            && now >= since + PRECHECK_DELAY
+        {
+            return Some((Symptom::Stalled, since));
         }
         let since =
             if is_opening { self.received_at } else { self.monitor.get_pending_echo_time()? };
         // Between two hosts, one of the kernels sees each loss. So this peer is most likely busy.
-        (!self.is_readable && now >= since + STALL_TIMEOUT + cpu_wait)
-            .then_some(if has_blind_spot { Symptom::Unanswered } else { Symptom::Slow })
+        let (symptom, delay) = match has_blind_spot {
+            true => (Symptom::Unanswered, PRECHECK_DELAY),
+            false => (Symptom::Slow, STALL_TIMEOUT),
+        };
+        let since = since + cpu_wait;
+        (!self.is_readable && now >= since + delay).then_some((symptom, since))
     }
 
     /// On a slow link the echo may wait behind data, but then the window's pings are answered.
@@ -150,6 +176,7 @@ impl Links {
     }
 
     pub(super) fn run_path_checks(&mut self) {
+        self.serve_prechecks();
         if let Some(due_time) = self.paths.next_check_time.take_if(|time| *time <= self.now) {
             self.paths.scheduling_delay.record_lateness(self.now - due_time);
             self.paths.selector.set_scheduling_delay(self.paths.get_scheduling_delay());
@@ -177,7 +204,7 @@ impl Links {
             }
             let has_blind_spot = connection.route.relay.is_some() || self.id.is_frontend();
             let symptom = connection.find_symptom(activity, has_blind_spot, cpu_wait, self.now);
-            symptoms.extend(symptom.map(|symptom| (key.peer.node, symptom)));
+            symptoms.extend(symptom.map(|(symptom, since)| (key.peer.node, symptom, since)));
             timed_out.extend(connection.has_echo_timed_out(self.now).then_some(index));
             is_waiting |= connection.monitor.is_waiting() || !connection.is_established();
             let monitor = &mut connection.monitor;
@@ -219,13 +246,21 @@ impl Links {
         for index in timed_out {
             self.close_connection(index, Some(ConnectionError::EchoTimeout(ECHO_TIMEOUT)));
         }
-        symptoms.into_iter().for_each(|(peer, symptom)| self.report_symptom(peer, symptom));
+        for (peer, symptom, since) in symptoms {
+            self.report_symptom(peer, symptom, Some(since..self.now));
+            // Even on an overloaded host, the check after a precheck follows soon.
+            if symptom > Symptom::Slow
+                && self.now < since + self.paths.scale_interval(STALL_TIMEOUT)
+            {
+                self.paths.next_check_time = Some(self.now + CHECK_INTERVAL);
+            }
+        }
         if is_waiting {
             self.schedule_path_check();
         }
     }
 
-    fn send_echo(&mut self, index: usize, padding_bytes: usize) {
+    pub(super) fn send_echo(&mut self, index: usize, padding_bytes: usize) {
         let Some(connection) = self.connections.get_mut(index) else { return };
         connection.monitor.record_echo_request(padding_bytes > 0, self.now);
         match connection.stream.write_echo_request(padding_bytes) {
@@ -236,12 +271,17 @@ impl Links {
 
     /// A direct dial mostly fails because the peer is not running, which no relay mends.
     pub(super) fn report_failed_dial(&mut self, peer: NodeId, route: PeerRoute) {
-        self.report_symptom(peer, route.relay.map_or(Symptom::Slow, |_| Symptom::Unanswered));
+        self.report_symptom(peer, route.relay.map_or(Symptom::Slow, |_| Symptom::Unanswered), None);
     }
 
-    pub(super) fn report_symptom(&mut self, peer: NodeId, symptom: Symptom) {
+    pub(super) fn report_symptom(
+        &mut self,
+        peer: NodeId,
+        symptom: Symptom,
+        wait: Option<Range<Instant>>,
+    ) {
         if self.part != Part::Gateway {
-            return self.post_mail(Part::Gateway, Mail::Symptom(peer, symptom));
+            return self.post_mail(Part::Gateway, Mail::Symptom(peer, symptom, wait));
         }
         // Probes would add to the handshakes that cause the symptom.
         if self.has_startup_backlog() || (symptom == Symptom::Slow && self.has_handshake_backlog())
@@ -249,14 +289,15 @@ impl Links {
             return;
         }
         // The connected hosts are those that share a volume with this node.
-        let list_hosts = || {
+        let list_relays = || {
+            let is_linked = |host: &NodeId| self.peers.find_working_link(*host).is_some();
             let mut hosts = self.router.list_hosts();
-            hosts.sort_by_cached_key(|host| {
-                (self.peers.find_working_link(*host).is_none(), host.0 ^ self.id.0 ^ peer.0)
-            });
-            hosts
+            hosts.sort_by_cached_key(|host| (!is_linked(host), host.0 ^ self.id.0 ^ peer.0));
+            RelayCandidates { linked_count: hosts.partition_point(is_linked), hosts }
         };
-        self.paths.selector.record_symptom(peer, symptom, self.now - self.start_time, list_hosts);
+        let get_uptime = |time: Instant| time - self.start_time;
+        let wait = wait.map(|wait| get_uptime(wait.start)..get_uptime(wait.end));
+        self.paths.selector.record_symptom(peer, symptom, wait, get_uptime(self.now), list_relays);
         self.paths.has_selector_input = true;
     }
 
@@ -273,6 +314,7 @@ impl Links {
     }
 
     pub(super) fn remove_unused_paths(&mut self) {
+        self.paths.prechecks.remove_expired(self.now);
         let is_connected = |peer| self.peers.find_working_link(peer).is_some();
         self.paths.selector.remove_unused(self.now - self.start_time, is_connected);
         self.paths.has_selector_input = true;
@@ -288,6 +330,9 @@ impl Links {
                     if self.start_probe(probe).is_none() {
                         self.paths.finish_probe(probe, None, uptime);
                     }
+                }
+                PathAction::SendPrecheck(node, request) => {
+                    self.send_precheck_frame(node, Frame::PrecheckRequest(request))
                 }
                 PathAction::CancelProbe(probe) => self.cancel_probe(probe),
                 PathAction::SetRoute(peer, route) => self.apply_route(peer, route),

@@ -141,27 +141,33 @@ impl Links {
         let connection = &mut self.connections[index];
         if let Usage::OwnProbe(run) = &mut connection.usage {
             self.paths.record_progress(run.probe, ProbeProgress::Sampled);
+            self.paths.record_peer_delay(run.probe.peer, peer_delay, self.now - self.start_time);
             let round_trip = match run.record_reply(self.now) {
                 ControlFlow::Continue(bytes) => return connection.stream.write_echo_request(bytes),
                 ControlFlow::Break(round_trip) => round_trip,
             };
             self.paths.finish_probe(run.probe, Some(round_trip), self.now - self.start_time);
             self.close_connection(index, None);
-        } else if let Some(symptom) =
-            connection.monitor.record_echo_reply(self.paths.estimate_cpu_wait(peer_delay), self.now)
-            && let Some(key) = connection.link
-        {
-            self.report_symptom(key.peer.node, symptom);
+        } else if let Some(sent_at) = connection.monitor.get_pending_echo_time() {
+            let cpu_wait = self.paths.estimate_cpu_wait(peer_delay);
+            let symptom = connection.monitor.record_echo_reply(cpu_wait, self.now);
+            let Some(LinkKey { peer, .. }) = connection.link else { return Ok(()) };
+            self.paths.record_peer_delay(peer.node, peer_delay, self.now - self.start_time);
+            self.paths.prechecks.record_echo_reply(peer.node, sent_at, peer_delay);
+            if let Some(symptom) = symptom {
+                self.report_symptom(peer.node, symptom, None);
+            }
         }
         Ok(())
     }
 
     /// Fails the probes that have timed out. Returns when the next one does.
     pub(super) fn close_silent_probes(&mut self) -> Option<Instant> {
-        let probes = self.connections.iter().filter(|(_, connection)| {
-            matches!(connection.usage, Usage::OwnProbe(_)) && !connection.is_readable
+        let deadlines = self.connections.iter().filter_map(|(index, connection)| {
+            let Usage::OwnProbe(run) = &connection.usage else { return None };
+            let timeout = self.paths.get_probe_timeout(run.probe.peer, self.now - self.start_time);
+            (!connection.is_readable).then_some((index, connection.received_at + timeout))
         });
-        let deadlines = probes.map(|(index, it)| (index, it.received_at + PROBE_TIMEOUT));
         let (silent, running): (Vec<_>, Vec<_>) = deadlines.partition(|(_, at)| *at <= self.now);
         for (index, _) in silent {
             let connection = &self.connections[index];

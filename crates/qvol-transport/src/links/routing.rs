@@ -22,7 +22,7 @@ pub enum Mail {
     DialBack(LinkKey),
     PeerChange(NodeId, PeerChange),
     /// For the gateway, which chooses the routes.
-    Symptom(NodeId, Symptom),
+    Symptom(NodeId, Symptom, Option<Range<Instant>>),
     AnnouncedRoute(NodeId, PeerRoute),
     /// From an I/O thread. It only causes an iteration.
     TaskFinished,
@@ -191,6 +191,7 @@ impl Links {
             false => LinkEvent::Down { peer, channel },
         };
         if channel == Channel::Control {
+            self.paths.prechecks.mark_peer_ready(peer.node);
             self.broadcast_mail(|| Mail::Event(event.clone()));
         }
         self.events.push(event);
@@ -264,7 +265,7 @@ impl Links {
                 Mail::Event(event) => self.events.push(event),
                 Mail::Outgoing(node, envelope) => self.send_envelope(node, envelope),
                 Mail::Connection(key, connection) => self.adopt_connection(key, *connection),
-                Mail::Symptom(node, symptom) => self.report_symptom(node, symptom),
+                Mail::Symptom(node, symptom, wait) => self.report_symptom(node, symptom, wait),
                 Mail::AnnouncedRoute(node, route) => self.merge_route(node, route),
                 Mail::TaskFinished => {}
                 Mail::DialBack(key) => self.dial_back(key),

@@ -73,6 +73,8 @@ impl Links {
                 Input::Message(envelope) => self.handle_envelope(index, envelope)?,
                 Input::EchoRequest(padding) => self.answer_echo(index, padding)?,
                 Input::EchoReply(peer_delay) => self.handle_echo_reply(index, peer_delay)?,
+                Input::PrecheckRequest(request) => self.handle_precheck_request(index, request),
+                Input::PrecheckReply(reply) => self.handle_precheck_reply(index, reply),
                 Input::UnknownFrame => self.metrics.unknown_frames += 1,
                 Input::CloseNotify => self.close_connection(index, None),
             }

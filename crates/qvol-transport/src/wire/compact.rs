@@ -86,7 +86,10 @@ pub(super) fn write_frame(
         Frame::Message(envelope) => write_message(envelope, output),
         Frame::Ping => Some(write_fields(PING_KIND, &(), output)),
         Frame::Pong { ping_count } => Some(write_fields(PONG_KIND, ping_count, output)),
-        Frame::EchoRequest(_) | Frame::EchoReply { .. } => None,
+        Frame::EchoRequest(_)
+        | Frame::EchoReply { .. }
+        | Frame::PrecheckRequest(_)
+        | Frame::PrecheckReply(_) => None,
     }
 }
 

@@ -16,7 +16,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use qvol_core::{MAX_MESSAGE_BYTES, Message, Part, Weight};
+use qvol_core::{
+    MAX_MESSAGE_BYTES, Message, Part, Weight,
+    paths::{PrecheckReply, PrecheckRequest},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::{
@@ -54,6 +57,8 @@ pub enum Frame {
         /// The mean of the thread that answers.
         scheduling_delay: Duration,
     },
+    PrecheckRequest(PrecheckRequest),
+    PrecheckReply(PrecheckReply),
 }
 
 impl Frame {

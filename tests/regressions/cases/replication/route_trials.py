@@ -72,3 +72,5 @@ def machine_loses_cpu():
         rate < len(peers) / 2,
         f"{len(peers)} peers dial node1 {rate:.0f} times a second",
     )
+    kinds = cluster.list_problem_kinds()
+    check_promise("path_failing" not in kinds, f"status has the problems {kinds}")

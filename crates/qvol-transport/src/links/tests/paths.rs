@@ -75,7 +75,7 @@ fn probe_tries_the_other_addresses_of_a_name() {
     let (_silent_listener, old_address) = bind_port();
     a.links.set_addresses([(b.id, b.address.replace("127.0.0.1", "localhost").as_str())]);
     a.links.router.confirm_address(b.id, old_address.parse().unwrap());
-    a.links.report_symptom(b.id, qvol_core::paths::Symptom::Stalled);
+    a.links.report_symptom(b.id, qvol_core::paths::Symptom::Stalled, None);
     run_until([&mut a], |[a]| !a.links.get_path_faults().is_empty());
     run_until([&mut a, &mut b], |[a, _]| a.links.get_path_faults().is_empty());
 }

@@ -39,6 +39,19 @@ Loops that poll now stay apart, and it is 428 and 432 µs. At depth 16 the loops
 `hosts.gateway_changes_threads` starts each event while the shard has the gateway. In single runs on a busy machine, the longest stall was 25 ms over 402 short freezes (53 ms in another run, with one),
 46 ms over 62 planned restarts, and 11 ms over 20 additions and removals of a disk.
 
+## Why its cases missed their fault
+
+They wait until the shard has the gateway, and in one CI run it never had. Both limits are in wall time, so preemption counts. At a load average of about 130 on 32 cores, with 2,000 writes a second for 10 s:
+
+| node1's priority | Iterations of over 2 ms | Share of the time borrowed | Runs |
+|---|---|---|---|
+| Default | 93 to 126 | 0% | 5 |
+| **Nice -20** | 10 to 24 | 14 to 27% | 3 |
+| `SCHED_FIFO` | 5 to 20 | 17 to 62% | 5 |
+
+Each such iteration ends the sharing for at least 0.5 s. And at that rate, the two loops' utilization was at times 0.45 to 0.5, where the limit is 0.55.
+So the cases raise node1's priority, and repeat a load without an event up to five times at 1,200 requests a second. `SCHED_FIFO` was dropped, because one `execve` of 80 took 1.1 s under it.
+
 ## A panic of the borrowed gateway
 
 The shard returns the gateway when it unwinds. At first it did so after the gateway's own panic too, so a half-updated gateway served until the shard had closed its disk.

@@ -25,11 +25,6 @@ MEMORY_BYTES_PER_CORE = 3 << 30
 FAILURE_LINE_COUNT = 80
 # A case that misses its fault's window this often has tested nothing, and fails.
 MAX_ATTEMPT_COUNT = 5
-# A shard borrows the gateway only on a fast, idle machine. Elsewhere these are reported as skipped.
-MACHINE_DEPENDENT_CASES = (
-    "regressions/operations/hosts.disk_hangs_under_light_load",
-    "regressions/operations/hosts.gateway_changes_threads.",
-)
 
 
 def get_outcome(result: Result) -> str:
@@ -72,8 +67,7 @@ def run_until_decided(
             if (outcome := get_outcome(result)) != "skipped":
                 yield result, outcome
             elif attempt_number == MAX_ATTEMPT_COUNT:
-                is_optional = result.job.name.startswith(MACHINE_DEPENDENT_CASES)
-                yield result, "skipped" if is_optional else "FAILED"
+                yield result, "FAILED"
             else:
                 print(f"missed its fault: {result.job.name}", flush=True)
                 jobs.append(result.job)
@@ -123,7 +117,7 @@ def main() -> None:
     print(f"The logs are in {TARGET / 'test-logs'}.")
     print(f"Seconds until the last test of each kind ended: {end_times}")
     print("Outcomes:", {outcome: len(it) for outcome, it in names.items()})
-    for outcome in ["not shown", "skipped", "FAILED"]:
+    for outcome in ["not shown", "FAILED"]:
         for name in sorted(names[outcome]):
             print(f"{outcome}: {name}")
     passed_count, failed_count = len(names["passed"]), len(names["FAILED"])

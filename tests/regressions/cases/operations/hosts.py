@@ -6,6 +6,7 @@ import signal
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.deployment import Deployment, read_store
@@ -137,67 +138,67 @@ def is_gateway_borrowed(pid):
     return True
 
 
-@register_case(core_count=2)
-def disk_hangs_under_light_load():
-    """At this rate the shard's thread also runs the gateway, unless the CPU is short."""
+def check_events_under_load(options, inject_events):
+    """Repeats a load until `inject_events`, which returns its event count, finds the gateway borrowed."""
     cluster = DevCluster(disk=XFS_DISK, disk_nodes=["node1"])
     cluster.create_volume()
     cluster.connect_at_controller().close()
-    disk, reports = cluster.disks["node1"], []
-    command = f"bench --overwrite --duration 12s --rate 2000 --span 16MiB --json {cluster.get_uri('node1')}"
-    load = threading.Thread(
-        target=lambda: reports.append(json.loads(cluster.run_cli(command).stdout))
-    )
-    load.start()
-    time.sleep(2)
-    pid = cluster.nodes["node1"].pid
-    was_borrowed = wait_until(lambda: is_gateway_borrowed(pid), 4, interval=0)
-    disk.freeze_file_system()
-    time.sleep(4)
-    disk.thaw_file_system()
-    load.join()
-    [report] = reports
-    stall_ms = report["longest_stall_ms"]
-    check_promise(stall_ms < 2000, f"a hang of 4 s stalled the guest for {stall_ms} ms")
-    if not was_borrowed:
-        raise Skipped("the shard did not borrow the gateway within 4 s")
+    pid, uri = cluster.nodes["node1"].pid, cluster.get_uri("node1")
+    # Each preemption of the shard for 2 ms ends the sharing for 0.5 s.
+    run_command("renice", "-n", -20, *os.listdir(f"/proc/{pid}/task"), check=False)
+    # On a slow machine, the first rate is no light load.
+    for rate in [2000] + [1200] * 5:
+        command = f"bench --overwrite {options} --rate {rate} --span 16MiB --json {uri}"
+        with ThreadPoolExecutor() as executor:
+            load = executor.submit(cluster.run_cli, command)
+            event_count = inject_events(cluster, pid)
+        stall_ms = json.loads(load.result().stdout)["longest_stall_ms"]
+        check_promise(stall_ms < 2000, f"{event_count=} stalled it for {stall_ms} ms")
+        if event_count:
+            return
+    raise Skipped("the shard never borrowed the gateway")
+
+
+@register_case(core_count=2)
+def disk_hangs_under_light_load():
+    """The disk hangs for 4 s, from a moment at which the shard has the gateway."""
+
+    def hang_disk(cluster, pid):
+        time.sleep(2)
+        if not wait_until(lambda: is_gateway_borrowed(pid), 4, interval=0):
+            return 0
+        cluster.disks["node1"].freeze_file_system()
+        time.sleep(4)
+        cluster.disks["node1"].thaw_file_system()
+        return 1
+
+    check_events_under_load("--duration 12s", hang_disk)
 
 
 @register_case("hang", "restart", "disk", core_count=2)
 def gateway_changes_threads(variant):
     """Each event starts while the shard has the gateway. `bench` verifies the data."""
-    cluster = DevCluster(disk=XFS_DISK, disk_nodes=["node1"])
-    cluster.create_volume()
-    cluster.connect_at_controller().close()
-    pid, disk, reports = cluster.nodes["node1"].pid, cluster.disks["node1"], []
-    options = "--duration 20s --rate 2000 --read-percent 30 --span 16MiB --json"
-    command = f"bench --overwrite {options} {cluster.get_uri('node1')}"
-    load = threading.Thread(
-        target=lambda: reports.append(json.loads(cluster.run_cli(command).stdout))
-    )
-    load.start()
-    deadline, event_count = time.monotonic() + 18, 0
-    while time.monotonic() < deadline and event_count < 20:
-        if not is_gateway_borrowed(pid):
-            continue
-        event_count += 1
-        if variant == "hang":
-            disk.freeze_file_system()
-            time.sleep(0.01)
-            disk.thaw_file_system()
-        elif variant == "restart":
-            cluster.run_cli(f"reload --force {pid}")
-        else:
-            with tempfile.TemporaryDirectory(dir=Path.cwd()) as path:
-                slot = cluster.query_json(f"disk add node1 {path}")["slot"]
-                cluster.run_cli(f"disk drain node1 {slot}")
-                cluster.retry_cli(f"disk remove node1 {slot}")
-    load.join()
-    [report] = reports
-    stall_ms = report["longest_stall_ms"]
-    check_promise(stall_ms < 2000, f"{event_count} events stalled it for {stall_ms} ms")
-    if not event_count:
-        raise Skipped("the shard did not borrow the gateway within 18 s")
+
+    def inject_events(cluster, pid):
+        deadline, event_count = time.monotonic() + 18, 0
+        while time.monotonic() < deadline and event_count < 20:
+            if not is_gateway_borrowed(pid):
+                continue
+            event_count += 1
+            if variant == "hang":
+                cluster.disks["node1"].freeze_file_system()
+                time.sleep(0.01)
+                cluster.disks["node1"].thaw_file_system()
+            elif variant == "restart":
+                cluster.run_cli(f"reload --force {pid}")
+            else:
+                with tempfile.TemporaryDirectory(dir=Path.cwd()) as path:
+                    slot = cluster.query_json(f"disk add node1 {path}")["slot"]
+                    cluster.run_cli(f"disk drain node1 {slot}")
+                    cluster.retry_cli(f"disk remove node1 {slot}")
+        return event_count
+
+    check_events_under_load("--duration 20s --read-percent 30", inject_events)
 
 
 @register_case(timeout=330)

@@ -8,26 +8,24 @@ import time
 from harness.blocks import BLOCK_SIZE, GIB, MIB
 from harness.dev_cluster import DevCluster
 from harness.nbd_client import TRIM, WRITE
-from harness.verdicts import (
-    Skipped,
-    check_promise,
-    log_message,
-    register_case,
-    wait_until,
-)
+from harness.processes import run_command
+from harness.verdicts import check_promise, log_message, register_case
 
 SECTOR_SIZE = 512
+BALLAST_BYTES = 8 * MIB
 
 
 def start_cluster(small_hosts):
-    """Each of `small_hosts` has a disk of 64 MiB and a reserve of 4 MiB."""
+    """Each of `small_hosts` has 64 MiB beside a ballast file, and a reserve of 4 MiB."""
     settings = {f"{name}.wal_size": "4MiB" for name in small_hosts}
     cluster = DevCluster(
         3,
         {"wal_size": "8MiB", **settings},
-        disk={"size": 64 * MIB},
+        disk={"size": 64 * MIB + BALLAST_BYTES},
         disk_nodes=small_hosts,
     )
+    for disk in cluster.disks.values():
+        run_command("fallocate", "-l", BALLAST_BYTES, disk.mount_point / "ballast")
     cluster.create_volume(size="1024GiB", options="--allow-oversize")
     cluster.create_volume("other")
     cluster.fill_volume("node1", 2, "other")
@@ -38,26 +36,23 @@ def is_full(cluster):
     return cluster.get_metrics("node3")["qvol_disk_full"]
 
 
-def take_space_until_full(cluster, file_name):
-    """Returns False if node3's data files hold all of its reserve, so that no file can take it."""
-    with open(cluster.disks["node3"].mount_point / file_name, "wb") as file:
-        while not wait_until(lambda: is_full(cluster), 1.5):
-            if os.fstatvfs(file.fileno()).f_bavail * BLOCK_SIZE < MIB // 2:
-                return False
-            os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, MIB // 4)
-    return True
+def release_ballast(cluster):
+    """Gives node1 and node2 room for one more write."""
+    for name in ("node1", "node2"):
+        path = cluster.disks[name].mount_point / "ballast"
+        size = path.stat().st_size
+        assert size, f"node3 has over {BALLAST_BYTES=} more room than {name}"
+        os.truncate(path, size - MIB)
 
 
 def fill_member(cluster, client):
-    """Writes until node3 is full. If the other two fill first, a file takes the rest of its space."""
+    """Writes until node3 is full. If the other two fill first, they get room for the rest."""
     offset = 0
     for _ in range(3):
         while not is_full(cluster):
             is_refused = client.try_request(WRITE, offset, b"f" * MIB) == "ENOSPC"
-            if is_refused and not take_space_until_full(cluster, f"filler-{offset}"):
-                raise Skipped(
-                    "node1 and node2 filled first, and no file can fill node3"
-                )
+            if is_refused and not is_full(cluster):
+                release_ballast(cluster)
             offset += MIB
             time.sleep(0.02)
         time.sleep(4)

@@ -180,6 +180,17 @@ impl Cluster {
         });
     }
 
+    /// Does on the host `index` what `volume delete --without-majority` does.
+    pub fn discard_replica(&mut self, index: usize, volume: VolumeId) {
+        let replicas = self.get_host_status(index).replicas;
+        let call = HostCall::CommandReplica(ReplicaCommand {
+            expected: replicas.iter().find(|it| it.volume == volume).unwrap().version,
+            action: ReplicaAction::Discard,
+            is_cancelled: false,
+        });
+        self.run_call(index, Call::Host(get_node_id(index), call)).unwrap();
+    }
+
     /// Commits `writes` past the agents.
     pub fn write_store(&mut self, writes: Vec<(String, Option<String>)>) {
         self.store

@@ -318,9 +318,8 @@ fn report_of_a_dead_host_does_not_revive_a_deleted_volume() {
 #[test]
 fn tombstone_in_the_store_unlists_a_last_replica_and_does_not_delete_it() {
     let mut cluster = Cluster::new(5);
-    for name in ["deleted", "kept"] {
-        cluster.create_volume(0, name, &[1, 2, 3]).unwrap();
-    }
+    let [deleted, _] =
+        ["deleted", "kept"].map(|name| cluster.create_volume(0, name, &[1, 2, 3]).unwrap().volume);
     cluster.run_for(from_secs(15));
     cluster.kill_host(3);
     cluster.delete_volume(0, "deleted", false).unwrap();
@@ -332,6 +331,9 @@ fn tombstone_in_the_store_unlists_a_last_replica_and_does_not_delete_it() {
     cluster.run_for(from_secs(120));
     assert_eq!(Vec::from_iter(cluster.list_held_volumes().into_keys()), ["deleted", "kept"]);
     assert_eq!(Vec::from_iter(cluster.list_volumes().into_keys()), ["kept"]);
+    cluster.discard_replica(3, deleted);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert_eq!(Vec::from_iter(cluster.list_held_volumes().into_keys()), ["kept"]);
 }
 
 #[test]

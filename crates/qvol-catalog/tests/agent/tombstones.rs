@@ -69,6 +69,10 @@ fn store_keeps_a_tombstone_for_an_absent_host_whose_peers_lose_theirs() {
     assert!(has_stored_tombstone(&cluster, volume));
     assert_eq!(cluster.list_volumes().len(), 0);
     assert_ne!(cluster.create_volume(0, "disk", &[]).unwrap().volume, volume);
+    cluster.discard_replica(4, volume);
+    cluster.run_for(CONVERGENCE_TIME);
+    assert!(!has_stored_tombstone(&cluster, volume));
+    cluster.assert_converged();
 }
 
 #[test]

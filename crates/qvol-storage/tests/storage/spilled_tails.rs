@@ -133,6 +133,8 @@ fn disk_without_space_refuses_only_the_overwrite_that_no_checkpoint_could_store(
     let tail =
         Vec::from_iter((0..64).map_while(|it| append_write(&mut harness, FIRST, it * 64).ok()));
     assert!((3..64).contains(&tail.len()), "{} entries were accepted", tail.len());
+    // The commit of the tail makes room, so no overwrite may get ENOSPC for it.
+    assert!(harness.accepts_overwrites());
     harness.checkpoint();
     let mut harness = harness.restart(|_| {});
     assert!(harness.get_tail(FIRST) == tail);

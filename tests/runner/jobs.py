@@ -21,6 +21,9 @@ DETERMINISTIC_TESTS = re.compile(
     r"qvol-(core|sim|nbd)/|qvol-catalog/agent/|qvol-storage/(?!storage/file(s|_systems)::)"
 )
 LATENCY_TESTS = re.compile(r"qvol/(faults|guest|limits|main_job)/")
+# These compare the rates of network paths, which another job's writes to the disk would lower.
+IN_MEMORY_TESTS = re.compile(r"qvol/faults/paths::")
+MOUNT_TMPFS = ["sh", "-c", 'mount -t tmpfs tmpfs "$TMPDIR" && exec "$@"', "-"]
 
 
 class Kind(enum.Enum):
@@ -72,9 +75,9 @@ def list_rust_jobs() -> Iterator[Job]:
             if DETERMINISTIC_TESTS.match(name):
                 # At idle priority, it waits for the other jobs.
                 kind, timeout = Kind.DETERMINISTIC, 8 * Job.timeout
-            yield Job(
-                name, kind, [executable, "--exact", test], directory, timeout=timeout
-            )
+            prefix = MOUNT_TMPFS if IN_MEMORY_TESTS.match(name) else []
+            command = [*prefix, executable, "--exact", test]
+            yield Job(name, kind, command, directory, timeout=timeout)
     yield Job("doctests", Kind.DETERMINISTIC, [*CARGO_TEST, "--doc"], ROOT)
 
 

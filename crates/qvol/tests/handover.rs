@@ -207,8 +207,15 @@ fn hook_declares_running_disks_and_cancels_only_its_own_destination() {
         |suffix| build_domain(&[format!("{root}{suffix}"), data.clone(), image.clone()]);
     let run_hook =
         |call, suffix| run_command(&mut build_hook_command(&cluster, call, &build_xml(suffix)));
-    assert_eq!(run_hook(["migrate", "begin"], ""), build_xml("+1"));
-    assert_eq!(run_hook(["migrate", "begin"], ""), build_xml("+2"));
+    for suffix in ["+1", "+2"] {
+        let mut xml = run_hook(["migrate", "begin"], "");
+        // Each of the two writable disks has a new alias.
+        for _ in 0..2 {
+            let start = xml.find("<alias name='ua-qvol-").unwrap();
+            xml.replace_range(start..start + xml[start..].find("/>").unwrap() + 2, "");
+        }
+        assert_eq!(xml, build_xml(suffix));
+    }
     for (suffix, is_cancelled) in [("+1", false), ("+2", true)] {
         assert_eq!(run_hook(["release", "end"], suffix), "");
         assert_eq!(cluster.show_volume("root")["successor"].is_null(), is_cancelled);

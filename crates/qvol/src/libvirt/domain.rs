@@ -1,10 +1,13 @@
-//! Finds the guests' export names in a domain's XML, and replaces them without changing another byte.
+//! Finds the guests' disks in a domain's XML, and replaces their export names and aliases without
+//! changing another byte.
 
 use std::ops::Range;
 
 use anyhow::ensure;
 use qvol_admin::GuestExport;
 use roxmltree::{Document, Node};
+
+const ALIAS_PREFIX: &str = "ua-qvol-";
 
 /// An NBD source of a disk, whose export name is a guest's.
 #[derive(Clone, Debug, PartialEq)]
@@ -13,6 +16,8 @@ pub struct DomainDisk {
     /// The disk is read-only, as every CD-ROM is, or the source is one of its backing stores.
     pub is_read_only: bool,
     pub is_shareable: bool,
+    /// Its alias is from [`Domain::renew_aliases`].
+    pub has_generated_alias: bool,
     /// The guest sees the volume's own bytes, without an image format or QEMU's encryption.
     pub is_raw: bool,
     pub is_tcp: bool,
@@ -21,22 +26,39 @@ pub struct DomainDisk {
     pub target: Option<(String, u32)>,
 }
 
+/// The byte ranges of a disk in the XML.
+struct DiskRanges {
+    export_name: Range<usize>,
+    /// The `<alias>` element, or where one can be inserted. `None` if the alias must stay as it is.
+    alias: Option<Range<usize>>,
+}
+
 pub struct Domain {
     xml: String,
-    /// Each with the byte range of its export name in `xml`, in ascending order.
-    disks: Vec<(DomainDisk, Range<usize>)>,
+    disks: Vec<(DomainDisk, DiskRanges)>,
+    new_aliases: Vec<(Range<usize>, String)>,
 }
 
 fn find_child<'a>(node: Node<'a, 'a>, name: &str) -> Option<Node<'a, 'a>> {
     node.children().find(|child| child.has_tag_name(name))
 }
 
-fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, Range<usize>)> {
+fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, DiskRanges)> {
     if !source.has_tag_name("source") || source.attribute("protocol") != Some("nbd") {
         return None;
     }
     let name = source.attribute_node("name")?;
     let transport = find_child(source, "host").and_then(|host| host.attribute("transport"));
+    let alias = find_child(disk, "alias");
+    let alias_name = alias.and_then(|it| it.attribute("name")).unwrap_or_default();
+    let has_generated_alias = alias_name.starts_with(ALIAS_PREFIX);
+    // The guest sees the alias of a SCSI disk without a serial, as its device id.
+    let is_alias_visible = find_child(disk, "serial").is_none()
+        && find_child(disk, "target").and_then(|it| it.attribute("bus")) == Some("scsi");
+    let is_alias_replaceable = source.parent() == Some(disk)
+        && !is_alias_visible
+        && (has_generated_alias || !alias_name.starts_with("ua-"));
+    let alias_range = alias.map_or(source.range().end..source.range().end, |it| it.range());
     let disk = DomainDisk {
         export: name.value().parse().ok()?,
         is_read_only: find_child(disk, "readonly").is_some()
@@ -47,6 +69,7 @@ fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, Range<usize>)> 
             .is_none_or(|it| it == "raw")
             && [disk, source].iter().all(|it| find_child(*it, "encryption").is_none()),
         is_shareable: find_child(disk, "shareable").is_some(),
+        has_generated_alias,
         target: find_child(disk, "target").and_then(|target| {
             Some((target.attribute("dev")?.into(), source.attribute("index")?.parse().ok()?))
         }),
@@ -54,7 +77,8 @@ fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, Range<usize>)> 
         has_reconnect: find_child(source, "reconnect")
             .is_some_and(|it| it.attribute("delay").is_some_and(|delay| delay != "0")),
     };
-    Some((disk, name.range_value()))
+    let alias = is_alias_replaceable.then_some(alias_range);
+    Some((disk, DiskRanges { export_name: name.range_value(), alias }))
 }
 
 impl Domain {
@@ -66,7 +90,7 @@ impl Domain {
         let disks = (devices.filter(|device| device.has_tag_name("disk")))
             .flat_map(|disk| disk.descendants().filter_map(move |it| parse_source(disk, it)))
             .collect();
-        Ok(Self { xml, disks })
+        Ok(Self { xml, disks, new_aliases: Vec::new() })
     }
 
     /// Returns the disks that `is_selected`, and each export name only once.
@@ -86,11 +110,25 @@ impl Domain {
         }
     }
 
+    /// Gives each writable disk a random alias, unless it has the user's own.
+    pub fn renew_aliases(&mut self) {
+        let writable = self.disks.iter().filter(|(disk, _)| !disk.is_read_only);
+        self.new_aliases = (writable.filter_map(|(_, ranges)| ranges.alias.clone()))
+            .map(|range| {
+                (range, format!("<alias name='{ALIAS_PREFIX}{:016x}'/>", fastrand::u64(..)))
+            })
+            .collect();
+    }
+
     pub fn format_xml(&self) -> String {
-        let mut xml = self.xml.clone();
         // No character of an export name needs an escape.
-        for (disk, range) in self.disks.iter().rev() {
-            xml.replace_range(range.clone(), &disk.export.to_string());
+        let names =
+            self.disks.iter().map(|(disk, it)| (it.export_name.clone(), disk.export.to_string()));
+        let mut edits = Vec::from_iter(names.chain(self.new_aliases.iter().cloned()));
+        edits.sort_by_key(|(range, _)| range.start);
+        let mut xml = self.xml.clone();
+        for (range, text) in edits.into_iter().rev() {
+            xml.replace_range(range, &text);
         }
         xml
     }
@@ -139,6 +177,34 @@ mod tests {
         domain.rename_export(&disks[0].export, &first.parse().unwrap());
         domain.rename_export(&disks[3].export, &second.parse().unwrap());
         assert_eq!(domain.format_xml(), build_xml(first, second));
+    }
+
+    #[test]
+    fn each_renewal_changes_only_the_aliases_that_nothing_depends_on() {
+        let disks = [
+            "",
+            "<alias name='virtio-disk1'/>",
+            "<target bus='scsi'/><serial>a</serial>",
+            "<target bus='scsi'/>",
+            "<alias name='ua-root'/>",
+            "<readonly/>",
+        ]
+        .map(|it| {
+            format!("<disk>{it}<source protocol='nbd' name='a:0000000000000001@vm'/></disk>")
+        });
+        let renew_aliases = |xml: &str| {
+            let mut domain = Domain::parse(xml.to_owned()).unwrap();
+            domain.renew_aliases();
+            domain.format_xml()
+        };
+        let first =
+            renew_aliases(&format!("<domain><devices>{}</devices></domain>", disks.concat()));
+        let second = renew_aliases(&first);
+        assert!(first != second && first.len() == second.len(), "{first} became {second}");
+        assert!(second.contains(&disks[3..].concat()) && !second.contains("virtio-disk1"));
+        let marks =
+            Domain::parse(second).unwrap().disks.into_iter().map(|it| it.0.has_generated_alias);
+        assert_eq!(Vec::from_iter(marks), [true, true, true, false, false, false]);
     }
 
     #[test]

@@ -49,7 +49,9 @@ impl HookArgs {
                 Operation::Migrate => true,
                 Operation::Prepare => may_be_destination,
                 Operation::Started => {
-                    may_be_destination && !disk.is_read_only && !disk.is_shareable
+                    may_be_destination
+                        && !disk.is_read_only
+                        && !(disk.is_shareable && disk.has_generated_alias)
                 }
                 // A node sees the exit of a destination on its Unix socket, but not of one over TCP.
                 Operation::Release => may_be_destination && disk.is_tcp,
@@ -94,10 +96,14 @@ fn check_cold_start(client: &Client, disks: &[DomainDisk]) -> anyhow::Result<()>
 /// libvirt would mirror `disk` onto itself through the destination, whose first write fences the running
 /// source and restores old data. It does not record which disks `--migrate-disks` has selected.
 fn check_storage_copy(domain: &str, disk: &DomainDisk) -> anyhow::Result<()> {
+    let remedy = match disk.is_shareable {
+        false => "Add <shareable/> to each qvol disk",
+        true => "Give each qvol disk a <serial> and no <alias>",
+    };
     ensure!(
         !daemon_files::is_receiving_storage(domain)?,
         "cannot migrate with --copy-storage-all or --copy-storage-inc: libvirt could copy {} onto \
-         itself. Add <shareable/> to each qvol disk, and restart the guest",
+         itself. {remedy}, and restart the guest",
         disk.export.volume_name
     );
     Ok(())
@@ -129,6 +135,9 @@ fn declare_migrations(
         }
         domain.rename_export(export, &destination);
     }
+    // libvirt copies even a shareable disk if `--migrate-disks` names it. The source addresses the copy
+    // by its own alias of the disk, so a different one here fails the migration before the first write.
+    domain.renew_aliases();
     print_text(domain.format_xml())
 }
 

@@ -138,12 +138,33 @@ fn a_replaced_voter_is_released_when_the_block_is_overwritten() {
 }
 
 #[test]
-fn a_replaced_voter_is_released_when_its_disk_is_wiped() {
+fn a_replaced_voter_outlasts_a_start_of_its_host_with_an_empty_disk() {
+    run_after_replacement(from_millis(500), |cluster, client, value| {
+        let isolation = cluster.partition(&[C], &[A, B, D, E]);
+        cluster.start_node(C);
+        cluster.run_for(from_millis(1000));
+        let own_disk = cluster.take_snapshot(C).unwrap();
+        cluster.wipe_disk(C);
+        cluster.remove_rules(&isolation);
+        let answers = cluster.intercept(Action::Watch, &[C], ANY, match_reply!(NoCopy));
+        cluster.start_node(C);
+        cluster.run_until(REPAIR_TIMEOUT, |world| !world.get_matches(answers).is_empty());
+        cluster.run_for(TIMEOUT);
+        cluster.restore_snapshot(own_disk);
+        cluster.start_node(C);
+        cluster.run_for(from_millis(5000));
+        assert_eq!(cluster.read(client, X), value);
+    });
+}
+
+#[test]
+fn a_replaced_voter_whose_disk_is_wiped_is_released_with_the_block() {
     run_after_replacement(from_millis(500), |cluster, client, _| {
         cluster.wipe_disk(C);
         cluster.start_node(C);
-        wait_for_release(cluster);
+        cluster.run_for(TIMEOUT);
         cluster.write(client, X);
+        wait_for_release(cluster);
     });
 }
 

@@ -1,4 +1,4 @@
-"""A retained replica outlasts a time in which its host has the disk of another host."""
+"""A retained replica outlasts a time in which its host has the disk of another host, or an empty one."""
 
 import shutil
 import time
@@ -6,6 +6,13 @@ import time
 from harness.dev_cluster import DevCluster
 from harness.processes import run_command
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
+
+
+def ask_retained_replica(cluster):
+    for _ in range(3):
+        label = cluster.try_read_label("node2")
+        assert label != "data", "a member has an intact copy"
+        time.sleep(1)
 
 
 @register_case()
@@ -36,11 +43,12 @@ def host_starts_with_foreign_disk():
     cluster.stop_nodes("node4")
     run_command("cp", "-a", cluster.nodes["node4"].data_directory, path)
     cluster.start_nodes("node4", "node1")
-    # Each read asks the retained replica.
-    for _ in range(3):
-        label = cluster.try_read_label("node2")
-        assert label != "data", "a member has an intact copy"
-        time.sleep(1)
+    ask_retained_replica(cluster)
+
+    cluster.stop_nodes("node1")
+    shutil.rmtree(path)
+    cluster.start_nodes("node1")
+    ask_retained_replica(cluster)
 
     cluster.stop_nodes("node1")
     shutil.rmtree(path)

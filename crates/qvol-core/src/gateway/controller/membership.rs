@@ -64,8 +64,6 @@ pub(super) struct Membership {
     /// While joint: every entry above this index is committed on a majority of the next voters.
     barrier: u64,
     is_aborting: bool,
-    /// A retained replica that its host no longer has, or that has diverged.
-    lost_retained: Option<ReplicaId>,
     absences: Absences,
 }
 
@@ -154,10 +152,6 @@ impl Membership {
         self.barrier = replication.get_log().get_last_index();
     }
 
-    pub fn record_missing_copy(&mut self, replica: ReplicaId) {
-        self.lost_retained = Some(replica);
-    }
-
     /// Takes the next step of the change in progress, or starts to replace a voter that needs it.
     pub fn advance(
         &mut self,
@@ -190,7 +184,7 @@ impl Membership {
             self.advance_learner(context, replication, learner);
         } else if self.allocation.is_some() {
             self.advance_allocation(context, replication);
-        } else if let Some(retained) = self.find_obsolete_retained(context, group) {
+        } else if let Some(retained) = Self::find_obsolete_retained(context, group) {
             let host = context.directory.get_host_name(retained.member.node);
             let description = format!("released the retained replica on {host}");
             replication.propose_config(context, Some(description), |config| {
@@ -219,8 +213,9 @@ impl Membership {
         group.get_config().epoch_archives.iter().map(|archive| archive.replica).find(is_obsolete)
     }
 
-    /// Returns a retained replica that is gone, or has no intact block that a voter lacks.
-    fn find_obsolete_retained(&self, context: &Context, group: &Group) -> Option<RetainedReplica> {
+    /// Returns a retained replica whose host or disk was removed, or that has no intact block that a
+    /// voter lacks. A shard that lacks the replica proves nothing: it may have opened another disk.
+    fn find_obsolete_retained(context: &Context, group: &Group) -> Option<RetainedReplica> {
         let is_obsolete = |retained: &RetainedReplica| {
             let is_repaired = |follower: &Follower| {
                 !follower.is_lost()
@@ -228,9 +223,7 @@ impl Membership {
                         !report.has_corrupt_blocks && report.complete_index >= retained.commit_index
                     })
             };
-            self.lost_retained == Some(retained.member.replica)
-                || is_removed(context, retained.member)
-                || group.get_followers().iter().all(is_repaired)
+            is_removed(context, retained.member) || group.get_followers().iter().all(is_repaired)
         };
         group.get_config().retained.iter().copied().find(is_obsolete)
     }

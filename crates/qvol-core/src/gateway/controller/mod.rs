@@ -252,7 +252,6 @@ impl Controller {
                 membership::verify_complete_voters(context, self.replication.get_group())
             }
             ReplicaReply::NoCopy => {
-                self.membership.record_missing_copy(member.replica);
                 self.reads.skip_repair_source(context, &self.replication, member);
                 self.finish_patches(context);
             }

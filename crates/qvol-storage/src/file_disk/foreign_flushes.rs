@@ -57,7 +57,8 @@ impl ForeignFlushes {
         has_moved_file: impl FnOnce() -> bool,
     ) -> bool {
         let Some(kind) = self.running.remove(&tag) else { return false };
-        if result.as_ref().is_err_and(DiskError::is_device_failure) && !has_moved_file() {
+        let is_write = matches!(kind, Kind::DurableWrite(_));
+        if result.as_ref().is_err_and(|it| it.may_be_failed_flush(is_write)) && !has_moved_file() {
             self.watch.report_failure();
         }
         let is_held = result.is_ok() && kind != Kind::Other;
@@ -82,7 +83,9 @@ impl ForeignFlushes {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::File;
+    use std::{fs::File, os::unix::fs::FileTypeExt};
+
+    use rustix::fs::{Mode, OFlags};
 
     use super::*;
     use crate::FileId;
@@ -114,6 +117,20 @@ mod tests {
             watch.finish_flush(number, has_failed);
             assert_eq!(flushes.pop_completion().unwrap().1.is_err(), has_failed);
         }
+    }
+
+    #[test]
+    fn durable_write_without_space_counts_as_a_failed_flush_for_other_disks() {
+        let mut entries = std::fs::read_dir("/dev").unwrap().flatten();
+        let device = entries.find(|it| it.file_type().unwrap().is_block_device()).unwrap();
+        // Only its device number is used.
+        let file =
+            File::from(rustix::fs::open(device.path(), OFlags::PATH, Mode::empty()).unwrap());
+        let [own, other] = [(); 2].map(|()| FlushWatch::new(&file, || {}).unwrap());
+        let mut flushes = ForeignFlushes::new(own);
+        flushes.record_start(0, &WRITE);
+        flushes.record_completion(0, &Err(DiskError::NoSpace), || false);
+        assert_eq!(other.get_failure_count(), 1);
     }
 
     #[test]

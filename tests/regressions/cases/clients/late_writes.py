@@ -61,14 +61,15 @@ def retransmission_after_other_client(variant):
     check_promise(not counts, f"acknowledged blocks read as {counts}")
 
 
-@register_case("open_connection", "proxy")
+@register_case("open_connection", "proxy", "proxy_and_tag")
 def resend_without_id(variant):
     """A client closes a stalled connection, repeats its write on another, and overwrites the block."""
     cluster = DevCluster()
     cluster.create_volume()
     address = cluster.get_tcp_address("node1")
-    proxy = Proxy(address) if variant == "proxy" else None
-    first = NbdClient(proxy.address if proxy else address, "disk")
+    proxy = Proxy(address) if variant.startswith("proxy") else None
+    export = "disk+job" if variant == "proxy_and_tag" else "disk"
+    first = NbdClient(proxy.address if proxy else address, export)
     first.write_block(0)
     second = None if proxy else NbdClient(address, "disk")
     if proxy:
@@ -82,7 +83,7 @@ def resend_without_id(variant):
     first.send_request(WRITE, 0, build_block("older", 0))
     time.sleep(0.5)
     first.close()
-    second = second or NbdClient(proxy.address, "disk")
+    second = second or NbdClient(proxy.address, export)
     second.write_block(0, "older")
     second.write_block(0, "newer")
     if proxy:

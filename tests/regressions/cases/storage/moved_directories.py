@@ -139,9 +139,8 @@ def majority_moves_under_running_nodes():
     check_promise(labels[-1] == "new", f"the block written as 'new' has {labels=}")
 
 
-@register_case("killed", "stopped", "data_file")
-def copies_of_unpinned_disks_serve_no_old_block(variant):
-    """The move has destroyed every copy of a write. That must never pass unnoticed."""
+def move_unpinned_disks(variant):
+    """Writes `new` between the copy and the deletion, and starts the nodes on the copies."""
     cluster = DevCluster(3)
     cluster.create_volume()
     cluster.write_block("node1", "old")
@@ -161,9 +160,25 @@ def copies_of_unpinned_disks_serve_no_old_block(variant):
     for path in paths:
         path.with_suffix(".new").rename(path)
     cluster.start_nodes(*cluster.nodes)
+    return cluster
+
+
+@register_case("killed", "stopped", "data_file")
+def copies_of_unpinned_disks_serve_no_old_block(variant):
+    """The move has destroyed every copy of a write. That must never pass unnoticed."""
+    cluster = move_unpinned_disks(variant)
     label = cluster.try_read_label("node1", timeout=3)
     kinds = cluster.list_problem_kinds()
     check_promise(label in ("new", "timeout") and kinds, f"{label=}, {kinds=}")
+
+
+@register_case()
+def move_of_unpinned_disks_keeps_write():
+    cluster = move_unpinned_disks("killed")
+    for name in cluster.nodes:
+        cluster.try_cli(f"host declare-exact {name}")
+    label = cluster.try_read_label("node1", timeout=5)
+    check_promise(label == "new", f"the block written as 'new' has {label=}")
 
 
 @register_case()

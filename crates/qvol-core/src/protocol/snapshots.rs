@@ -229,17 +229,22 @@ impl SnapshotState {
 
     /// Returns the state of a volume that is recovered from one replica. `self` is from the newest
     /// config, `source` from that replica's, and the replica has every write through `complete_index`.
-    pub(crate) fn plan_recovery(&self, source: &Self, complete_index: Option<LogIndex>) -> Self {
+    /// A revert of `source` is known to be committed if its range ends at or below `revert_limit`.
+    pub(crate) fn plan_recovery(
+        &self,
+        source: &Self,
+        complete_index: Option<LogIndex>,
+        revert_limit: LogIndex,
+    ) -> Self {
         // The source may hold versions of a range that the other members have purged and forgotten.
-        // A range that spans a surviving cut is from a revert that was never committed.
-        let may_be_forgotten = |range: &&Range<LogIndex>| {
-            let is_spanned = |it: &Snapshot| (range.start..range.end - 1).contains(&it.cut);
-            self.release_sequence > source.sequence && !self.list_snapshots().any(is_spanned)
+        // Any other revert may never have been committed, and its versions would be acknowledged writes.
+        let is_forgotten = |range: &&Range<LogIndex>| {
+            self.release_sequence > source.sequence && range.end <= revert_limit
         };
         let mut state = self.clone();
         // Their reverts are committed, and the cuts below them may be gone. Unreleased, their versions
         // would then replace the live ones of the same layer.
-        let forgotten = source.dead_ranges.iter().filter(may_be_forgotten);
+        let forgotten = source.dead_ranges.iter().filter(is_forgotten);
         for range in source.released_ranges.iter().chain(forgotten) {
             state.dead_ranges.insert(range.clone());
             state.released_ranges.insert(range.clone());
@@ -291,15 +296,20 @@ mod tests {
 
         let mut without_revert = base.clone();
         add_snapshot(&mut without_revert, 2, 12);
-        assert!(without_revert.plan_recovery(&source, Some(9)).dead_ranges.is_empty());
+        assert!(without_revert.plan_recovery(&source, Some(9), 9).dead_ranges.is_empty());
+        // No cut spans the source's range, and the volume has released another.
+        without_revert.revert_to(SnapshotId(2), 15, false).unwrap();
+        without_revert.release_marked();
+        without_revert.forget_ranges();
+        assert!(without_revert.plan_recovery(&source, Some(9), 9).dead_ranges.is_empty());
 
         let mut forgotten = source.clone();
         forgotten.release_marked();
         forgotten.forget_ranges();
         add_snapshot(&mut forgotten, 2, 9);
-        assert_eq!(forgotten.plan_recovery(&source, Some(9)).dead_ranges, source.dead_ranges);
+        assert_eq!(forgotten.plan_recovery(&source, Some(9), 10).dead_ranges, source.dead_ranges);
         // This source is complete through the second cut, and has missed the revert.
-        let recovered = forgotten.plan_recovery(&base, Some(9));
+        let recovered = forgotten.plan_recovery(&base, Some(9), 9);
         let marks = Vec::from_iter(recovered.list_snapshots().map(|it| it.is_incomplete));
         assert_eq!(marks, [false, true]);
     }
@@ -317,7 +327,7 @@ mod tests {
         newest.release_marked();
         for source in [unreleased_source, unpurged_source] {
             assert!(source.build_layers().keeps_live_versions());
-            let layers = newest.plan_recovery(&source, Some(9)).build_layers();
+            let layers = newest.plan_recovery(&source, Some(9), LogIndex::MAX).build_layers();
             assert_eq!([5, 6].map(|it| layers.find_layer(it)), [Some(0), None]);
             assert!(layers.keeps_live_versions());
         }

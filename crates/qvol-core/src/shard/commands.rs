@@ -79,7 +79,7 @@ pub(super) fn finish_command(
             count_refusal(disk, replicas, &command.expected);
             return CommandOutcome::Refused("only the record of its replica is left".to_owned());
         }
-        (Finding::NoMajority(_), ReplicaAction::Discard) => {
+        (Finding::NoMajority(_) | Finding::Deleted, ReplicaAction::Discard) => {
             tracing::warn!(replica = %id, "deleting a replica that has no majority");
             replicas.delete_replicas(disk, |replica| replica.id == id);
         }
@@ -142,7 +142,11 @@ fn recover_replica(
         let complete_index =
             (!replica.doubt.is_damaged()).then(|| replica.find_recoverable_index(disk, old));
         config.image = own.image.clone();
-        config.snapshots = old.snapshots.plan_recovery(&own.snapshots, complete_index);
+        // A write follows only a committed revert. So does a config of the volume's history.
+        let is_in_history = own.events.last().is_some_and(|event| old.events.contains(event));
+        let revert_limit = if is_in_history { LogIndex::MAX } else { source.last_index };
+        config.snapshots =
+            old.snapshots.plan_recovery(&own.snapshots, complete_index, revert_limit);
     }
     config.min_write_voter_count = if hints.allows_single_copy { 1 } else { 2 };
     config.original_name = Some(old.original_name.as_ref().unwrap_or(&old.name).clone());

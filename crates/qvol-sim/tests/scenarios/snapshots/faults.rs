@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use qvol_core::{
-    CommandAction, CommandOutcome, HostCall, MAX_SNAPSHOT_COUNT, ReplicaAction, ReplicaCommand,
-    Reply, ResyncLimits, Settings, VolumeId,
+    CommandAction, CommandOutcome, HostCall, MAX_SNAPSHOT_COUNT, RecoveryHints, ReplicaAction,
+    ReplicaCommand, Reply, ResyncLimits, Settings, VolumeId,
 };
 use qvol_sim::SECTORS_PER_BLOCK;
 
@@ -209,6 +209,55 @@ fn a_recovery_keeps_the_snapshots_and_marks_those_that_its_source_lacks() {
         let reader = cluster.add_pinned_client(C, recovered);
         assert_eq!(cluster.read(reader, X), value);
         cluster.check_history();
+    }
+}
+
+#[test]
+fn a_recovery_applies_the_revert_of_its_source_only_if_that_was_committed() {
+    for is_committed in [false, true] {
+        let cluster = &mut Cluster::new(build_options(), 16 * 4096);
+        let writer = cluster.attach_writer(A);
+        let reverted_value = cluster.write(writer, X);
+        let first = create_snapshot(cluster, "first");
+        let value = cluster.write(writer, X);
+        detach_client(cluster, writer);
+        cluster.run_for(from_millis(1000));
+        // A stores the revert, and fails before the release of its range.
+        let configs = cluster.intercept(Action::Hold, ANY, &[B, C], match_request!(Configure(_)));
+        start_command(cluster, build_revert(&first));
+        cluster.run_for(from_millis(50));
+        if is_committed {
+            cluster.intercept(Action::Drop, &[B, C], &[A], match_reply!(Ack { .. }));
+            cluster.remove_rules(&[configs]);
+            cluster.run_for(from_millis(50));
+        } else {
+            cluster.partition(&[A], &[B, C]);
+        }
+        cluster.cut_power(A);
+        cluster.remove_all_rules();
+        cluster.run_for(TIMEOUT);
+        let second = create_snapshot(cluster, "second");
+        let writer = cluster.attach_writer(B);
+        cluster.write(writer, Y);
+        detach_client(cluster, writer);
+        revert_volume(cluster, &second);
+        let reader = cluster.add_client(D, VOLUME);
+        cluster.read(reader, X);
+        cluster.run_for(from_millis(1000));
+        [B, C].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.start_node(A);
+        cluster.run_for(TIMEOUT);
+
+        let expected = cluster.get_host_status(A).replicas[0].version;
+        let config_host = Some(cluster.get_node_id(D));
+        let hints = RecoveryHints { config_host, min_size_bytes: 0, allows_single_copy: false };
+        let action = ReplicaAction::Recover { new_volume: VolumeId(7), hints };
+        let call =
+            HostCall::CommandReplica(ReplicaCommand { expected, action, is_cancelled: false });
+        assert_eq!(cluster.call_host(A, call), Ok(Reply::Outcome(CommandOutcome::Done)));
+        let recovered = cluster.find_volume(VolumeId(7)).unwrap();
+        let reader = cluster.add_pinned_client(A, recovered);
+        assert_eq!(cluster.read(reader, X), if is_committed { reverted_value } else { value });
     }
 }
 

@@ -11,7 +11,7 @@ use super::{
     replicas::Replicas,
 };
 use crate::{
-    DiskMode, Endpoint, Member, Message, ReplicaId, Storage, VolumeId,
+    DiskMode, Endpoint, Location, Member, Message, ReplicaId, Storage, VolumeId,
     flow::Backoff,
     timing::{HOUSEKEEPING_INTERVAL, MAX_ABSENCE_CHECK_INTERVAL},
 };
@@ -27,7 +27,8 @@ struct AskedShard {
     is_due: Option<bool>,
 }
 
-/// Each pass covers the former replicas of the live volumes, and then the unsettled tombstones.
+/// Each pass covers the former replicas of the live volumes, the voters that a missed deletion waits
+/// for, and then the unsettled tombstones.
 #[derive(Clone, Debug, Default)]
 pub(super) struct AbsenceChecks {
     /// The next tombstone of the pass in progress.
@@ -49,6 +50,10 @@ impl AbsenceChecks {
             self.shards.retain(|_, shard| shard.is_due.take().is_some());
             let records = replicas.values().filter(|it| it.is_intact()).map(|it| &it.record);
             awaited.extend(records.map(|record| (record.volume, &record.former_replicas[..])));
+            for replica in replicas.values() {
+                let voters = replica.list_awaited_voters().map(std::slice::from_ref);
+                awaited.extend(voters.map(|voter| (replica.record.volume, voter)));
+            }
         }
         let Some(first_volume) = self.cursor else { return };
         let mut tombstones = replicas.tombstones.list_unsettled(first_volume);
@@ -65,7 +70,7 @@ impl AbsenceChecks {
         }
         drop(tombstones);
         for (from, absent) in removed {
-            self.handle_absences(disk, replicas, from, &absent);
+            self.handle_absences(context, disk, replicas, from, &absent);
         }
         for (to, replicas) in questions {
             let AskedShard { backoff, is_due } = self.shards.entry(to).or_default();
@@ -80,6 +85,7 @@ impl AbsenceChecks {
 
     pub fn handle_absences(
         &mut self,
+        context: &mut Context,
         disk: &mut Disk<impl Storage>,
         replicas: &mut Replicas,
         from: Endpoint,
@@ -97,6 +103,17 @@ impl AbsenceChecks {
             if former.extract_if(.., is_absent).count() > 0 {
                 replica.save(disk);
                 disk.storage.request_sync();
+            }
+        }
+        for &(volume, id) in absent {
+            let is_absent = |it: &Member| Endpoint::from(*it) == from && it.replica == id;
+            let mut deletion = None;
+            for replica in replicas.select_mut(|it| it.record.volume == volume) {
+                deletion = replica.record_absent_voter(is_absent).or(deletion.take());
+            }
+            if let Some(config) = deletion {
+                let location = Location { config, is_committed: true, has_controller: false };
+                replicas.retire_replicas(context, disk, &location);
             }
         }
     }

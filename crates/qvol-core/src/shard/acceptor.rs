@@ -11,14 +11,14 @@ use super::{
     repair::import::ReplicaImport,
     repair::resync::{Resync, ResyncHistory},
     repair::retention::RepairState,
-    rollback::doubt::Doubt,
+    rollback::{deletions::MissedDeletion, doubt::Doubt},
     snapshots::SentUsage,
 };
 use crate::{
-    BlockContent, BlockRun, Credit, Endpoint, Entry, Epoch, Lease, LogIndex, MAX_ENTRY_BLOCKS,
-    Message, NodeId, Promise, Query, REPLICA_COUNT, RecordKey, ReplicaAddress, ReplicaCondition,
-    ReplicaId, ReplicaReply, ReplicaReport, ReplicaRequest, Storage, VolumeConfig, Weight,
-    incident::check_invariant, is_valid_range,
+    BlockContent, BlockRun, Credit, Endpoint, Entry, Epoch, Lease, Location, LogIndex,
+    MAX_ENTRY_BLOCKS, Message, NodeId, Promise, Query, REPLICA_COUNT, RecordKey, ReplicaAddress,
+    ReplicaCondition, ReplicaId, ReplicaReply, ReplicaReport, ReplicaRequest, Storage,
+    VolumeConfig, Weight, incident::check_invariant, is_valid_range,
 };
 
 /// A promise with more data is repeated only once it is known to be lost.
@@ -30,6 +30,7 @@ pub(super) struct Replica {
     pub record: ReplicaRecord,
     pub lease: LeaseState,
     pub doubt: Doubt,
+    pub missed_deletion: Option<MissedDeletion>,
     pub durable_complete_index: LogIndex,
     /// See [`crate::ReplicaVersion::refusal_count`].
     pub refusal_count: u64,
@@ -55,6 +56,7 @@ impl Replica {
             record,
             lease: LeaseState::new(now),
             doubt: Doubt::for_created_replica(),
+            missed_deletion: None,
             durable_complete_index: 0,
             refusal_count: 0,
             resync: None,
@@ -421,6 +423,12 @@ impl Replica {
         context.needs_update = true;
         if self.has_missed_rollback(disk, &config) {
             self.doubt.request_comparison();
+        }
+        if self.missed_deletion.take().is_some() {
+            // The gateway's route says that the volume is deleted, until it learns a higher version.
+            let location =
+                Location { config: config.clone(), is_committed: false, has_controller: false };
+            context.send(context.id, Message::Location(location));
         }
         self.record.set_config(config);
         self.doubt.clear_contradiction();

@@ -164,7 +164,7 @@ impl<S: Storage> Shard<S> {
             }
             Message::CheckReplicas(asked) => answer_check(context, disk, replicas, from, asked),
             Message::ReplicasAbsent(absent) => {
-                self.absence_checks.handle_absences(disk, replicas, from, &absent);
+                self.absence_checks.handle_absences(context, disk, replicas, from, &absent);
             }
             Message::CallHost { token, call } => {
                 self.calls.answer_call(context, &mut self.set, (from, token), call);

@@ -110,17 +110,21 @@ impl Probe {
 
     fn advance(&mut self, context: &mut Context) -> Option<Finding> {
         let locations = || self.answers.values().filter_map(|copies| copies.location.as_ref());
-        if locations().any(|location| location.is_committed && location.config.is_deleted) {
-            return Some(Finding::Deleted);
-        }
         let copies = self.answers.values().flat_map(|copies| &copies.replicas);
+        // A restore has then undone any deletion, and the other changes of its history.
+        let undeleted_config = ReplicaStatus::find_undeleted_config(copies.clone());
+        let config = undeleted_config.filter(|_| self.config.is_deleted).unwrap_or(&self.config);
+        let is_deleted = undeleted_config.is_none()
+            && locations().any(|location| location.is_committed && location.config.is_deleted);
         if ReplicaStatus::has_majority(copies.clone())
             || locations().any(|location| location.has_controller)
         {
-            return Some(Finding::Majority(self.config.clone()));
+            return Some(Finding::Majority(config.clone()));
         }
         let configs = ReplicaStatus::find_takeover_config(copies).into_iter().chain([&self.config]);
         let members = configs.flat_map(|config| config.get_members()).map(|member| member.node);
+        // The replica's own voters may be no members of a deletion that a restore has undone.
+        let members = members.chain(self.tokens.keys().copied().filter(|_| self.config.is_deleted));
         let members = members.chain(match self.command.action {
             ReplicaAction::Recover { hints, .. } => hints.config_host,
             ReplicaAction::Discard => None,
@@ -132,7 +136,11 @@ impl Probe {
             self.backoff.reset();
         }
         if silent_nodes.is_empty() || context.get_elapsed(self.started_at) > PROBE_TIMEOUT {
-            return Some(Finding::NoMajority(self.config.clone()));
+            return Some(if is_deleted {
+                Finding::Deleted
+            } else {
+                Finding::NoMajority(config.clone())
+            });
         }
         if self.backoff.try_attempt(context.now, LEASE_INTERVAL) {
             for node in silent_nodes {

@@ -187,7 +187,9 @@ impl Replicas {
     ) {
         let config = &location.config;
         for replica in self.select_mut(|replica| replica.record.volume == config.volume) {
-            if replica.is_diverged_from(disk, config) {
+            if location.is_committed && config.is_deleted {
+                replica.record_deletion(disk, config);
+            } else if replica.is_diverged_from(disk, config) {
                 context.needs_update |= !replica.doubt.is_contradicted();
                 replica.doubt.record_contradiction(config.version.epoch);
                 if location.is_committed && !config.has_member(replica.id) {
@@ -195,7 +197,9 @@ impl Replicas {
                 }
             }
         }
-        for retained in config.retained.iter().filter(|_| location.is_committed) {
+        for retained in
+            config.retained.iter().filter(|_| location.is_committed && !config.is_deleted)
+        {
             if let Some(replica) = self.get_mut(&retained.member.replica) {
                 replica.adopt_retention(context, disk, config);
             }
@@ -206,9 +210,8 @@ impl Replicas {
                 && !config.has_member(replica.id)
                 && config.get_retained(replica.id).is_none()
                 && replica.record.config.as_ref().is_some_and(|own| own.version <= config.version);
-            let is_deleted = config.is_deleted
-                && replica.record.config.as_ref().is_none_or(|own| !own.outlives_deletion(config));
-            replica.record.volume == config.volume && (is_deleted || is_removed)
+            replica.record.volume == config.volume
+                && if config.is_deleted { replica.obeys_deletion(config) } else { is_removed }
         };
         if location.is_committed && self.values().any(is_obsolete) {
             tracing::info!(

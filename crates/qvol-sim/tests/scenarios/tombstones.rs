@@ -1,6 +1,9 @@
 //! When a deletion or a move may be forgotten. No disk keeps a settled tombstone, unless a test says so.
 
-use qvol_core::{CallError, HostCall, Reply, Settings, TombstoneCounts, VolumeConfig};
+use qvol_core::{
+    CallError, CommandOutcome, HostCall, ReplicaAction, ReplicaCommand, Reply, Settings,
+    TombstoneCounts, VolumeConfig, VolumeId,
+};
 
 use crate::{cluster::*, commands::delete_volume, membership::run_moves};
 
@@ -227,7 +230,7 @@ fn a_deletion_removes_a_pending_voter_before_its_delayed_activation() {
 }
 
 fn delete_other_volume(cluster: &mut Cluster, volume: usize) {
-    use qvol_core::{CommandAction, CommandOutcome, DeleteCondition};
+    use qvol_core::{CommandAction, DeleteCondition};
     cluster.get_volume_status(A, volume).unwrap();
     let call = cluster.build_command(volume, CommandAction::Delete(DeleteCondition::NoWriter));
     let token = cluster.start_call(A, call);
@@ -276,11 +279,15 @@ fn a_restored_replica_of_a_forgotten_volume_is_kept_and_serves_nothing() {
     assert_eq!([B, C].map(|host| cluster.list_replicas(VOLUME, host).len()), [1, 1]);
 }
 
-/// Deletes the volume after a move to D. Then restores A, B and C to before that, and writes, while D is down.
-fn restore_deleted_volume() -> (Cluster, Value) {
+/// Deletes the volume after a move to D. Then restores A, B and C to before that, and leaves every
+/// node without power. Returns the value of X in the backups.
+fn restore_backups() -> (Cluster, Value) {
     let options = WorldOptions { host_count: 4, skips_entry_checks: true, ..build_options() };
     let mut cluster = Cluster::new(options, 16 * 4096);
-    cluster.wait_until_healthy(VOLUME);
+    let client = cluster.attach_writer(A);
+    let value = cluster.write(client, X);
+    cluster.disconnect_client(client);
+    cluster.run_for(from_millis(1000));
     let snapshots = [A, B, C].map(|host| cluster.take_snapshot(host).unwrap());
     for host in [A, B, C, A, B, C] {
         cluster.restart(host);
@@ -292,6 +299,12 @@ fn restore_deleted_volume() -> (Cluster, Value) {
     cluster.run_for(TIMEOUT);
     cluster.list_nodes().for_each(|node| cluster.cut_power(node));
     snapshots.into_iter().for_each(|snapshot| cluster.restore_snapshot(snapshot));
+    (cluster, value)
+}
+
+/// Declares the backups exact, and writes, while D is down.
+fn restore_deleted_volume() -> (Cluster, Value) {
+    let (mut cluster, _) = restore_backups();
     for host in [A, B, C] {
         cluster.remove_markers(host);
         cluster.start_node(host);
@@ -317,4 +330,46 @@ fn a_tombstone_from_before_a_restore_deletes_no_restored_replica() {
     assert_eq!(cluster.list_replicas(VOLUME, A).len(), 1);
     cluster.restore_all();
     assert_eq!(cluster.read_via(A, X), value);
+}
+
+#[test]
+fn a_tombstone_deletes_no_restored_replica_of_a_lower_epoch() {
+    let (mut cluster, _) = restore_backups();
+    // The markers were restored too, so nothing raises the epoch.
+    [A, B, C].into_iter().for_each(|host| cluster.start_node(host));
+    let client = cluster.attach_writer(A);
+    let value = cluster.write(client, X);
+    cluster.remove_client(client);
+    cluster.run_for(from_millis(1000));
+    [A, B, C].into_iter().for_each(|host| cluster.cut_power(host));
+    for host in [D, A, B, C] {
+        cluster.start_node(host);
+        cluster.run_for(TIMEOUT);
+    }
+    for host in [A, B, C] {
+        let reader = cluster.add_pinned_client(host, VOLUME);
+        assert_eq!(cluster.read(reader, X), value);
+    }
+}
+
+#[test]
+fn restored_replicas_in_doubt_outlast_a_tombstone_until_the_operator_acts() {
+    let (mut cluster, value) = restore_backups();
+    [A, B, C].into_iter().for_each(|host| cluster.remove_markers(host));
+    cluster.restore_all();
+    cluster.run_for(TIMEOUT * 3);
+    let count_replicas =
+        |cluster: &Cluster| [A, B, C].map(|it| cluster.list_replicas(VOLUME, it).len());
+    assert_eq!(count_replicas(&cluster), [1, 1, 1]);
+
+    for (host, action) in [(A, ReplicaAction::recover_as(VolumeId(7))), (B, ReplicaAction::Discard)]
+    {
+        let expected = cluster.get_host_status(host).replicas[0].version;
+        let call =
+            HostCall::CommandReplica(ReplicaCommand { expected, action, is_cancelled: false });
+        assert_eq!(cluster.call_host(host, call), Ok(Reply::Outcome(CommandOutcome::Done)));
+    }
+    let recovered = cluster.find_volume(VolumeId(7)).unwrap();
+    let reader = cluster.add_pinned_client(A, recovered);
+    assert_eq!(cluster.read(reader, X), value);
 }

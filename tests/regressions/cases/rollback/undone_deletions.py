@@ -78,6 +78,14 @@ def host_without_backup_starts_first():
     cluster.start_nodes(*cluster.nodes)
     deletion_count = wait_until(count_deletions, 30)
     check_promise(deletion_count == 0, f"after the restore, {deletion_count=}")
+    volume_id = cluster.show_volume()["id"]
+    cluster.recover_volume(f"--id {volume_id} --from node1")
+    label = cluster.try_read_label("node1")
+    check_promise(label == "old", f"the recovered volume has {label=}")
+    cluster.retry_cli(f"volume delete disk --id {volume_id} --without-majority")
+    cluster.wait_until_healthy()
+    has_no_problem = wait_until(lambda: not cluster.list_problem_kinds(), 20)
+    check_promise(has_no_problem, f"status lists {cluster.list_problem_kinds()}")
 
 
 @register_case()

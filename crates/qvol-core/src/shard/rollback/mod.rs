@@ -6,6 +6,7 @@
 
 pub(super) mod cohorts;
 pub(crate) mod config_evidence;
+pub(super) mod deletions;
 pub(super) mod divergence;
 pub(super) mod doubt;
 pub(crate) mod history;

@@ -235,8 +235,15 @@ impl Service {
     ) -> Result<(), String> {
         let (name, id) = (&volume.report.name, volume.location.volume);
         let reply = self.query_store(Operation::CheckDeletion(id)).await;
-        if reply == Some(OperationReply::IsDeleted(true)) {
-            return Err(format!("volume {id} was deleted, and its replicas are leftovers"));
+        if reply == Some(OperationReply::IsDeleted(true)) || survey.is_deleted(id) {
+            let copies = survey.list_copies(id);
+            return match ReplicaStatus::find_undeleted_config(copies.iter().map(|(_, it)| *it)) {
+                None => Err(format!("volume {id} was deleted, and its replicas are leftovers")),
+                Some(_) if has_id => Ok(()),
+                Some(_) => Err(format!(
+                    "volume {id} was deleted. If a restore was to undo that, pass --id {id}"
+                )),
+            };
         }
         let has_store_answered = reply.is_some();
         if !has_store_answered && !is_store_optional {

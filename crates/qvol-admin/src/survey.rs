@@ -121,7 +121,7 @@ impl Survey {
 
     fn merge_volumes(&self, is_selected: impl Fn(&str) -> bool) -> Vec<SurveyedVolume> {
         let mut evidence: HashMap<VolumeId, Evidence<'_>> = HashMap::new();
-        let mut deleted_volumes = HashSet::new();
+        let (mut deleted_volumes, mut tombstones) = (HashSet::new(), HashSet::new());
         let duplicates = self.catalog.duplicates.iter().flat_map(|(name, locations)| {
             locations.iter().filter(|it| !it.is_abandoned).map(move |it| (name, it))
         });
@@ -130,7 +130,7 @@ impl Survey {
             evidence.entry(location.volume).or_default().catalog_entry = Some((name, location));
         }
         for (node, host) in &self.answers {
-            deleted_volumes.extend(host.deleted_volumes.iter().copied());
+            tombstones.extend(host.deleted_volumes.iter().copied());
             for status in host.volumes.iter().filter(|status| is_selected(&status.config.name)) {
                 deleted_volumes.extend(status.config.is_deleted.then_some(status.config.volume));
                 let controller = &mut evidence.entry(status.config.volume).or_default().controller;
@@ -153,6 +153,14 @@ impl Survey {
         let mut volumes: Vec<SurveyedVolume> = evidence
             .iter()
             .filter(|(volume, _)| !deleted_volumes.contains(volume))
+            // A restore may have undone the deletion, and only the operator can remove such replicas.
+            // A report of a controller may just be older than the tombstone.
+            .filter(|(volume, evidence)| {
+                let orphans =
+                    evidence.replicas.iter().copied().filter(|it| it.controller_absence.is_some());
+                !tombstones.contains(volume)
+                    || ReplicaStatus::find_undeleted_config(orphans).is_some()
+            })
             .filter_map(|(_, evidence)| self.merge_volume(evidence, &frontends))
             .collect();
         volumes.sort_by(|left, right| {

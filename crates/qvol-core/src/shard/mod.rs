@@ -198,7 +198,7 @@ impl<S: Storage> ReplicaSet<S> {
                 replica.handle_request_in_doubt(context, &mut self.disk, from, address, request)
             }
             _ if matches!(request, ReplicaRequest::ReadRetained { .. }) => {
-                // `NoCopy` releases a retained replica, which this host's own disk may still have.
+                // This host's own disk may still have the replica, which a read then waits for.
                 let is_foreign_disk =
                     self.replicas.values().any(|it| it.get_foreign_node(context).is_some());
                 Some(if is_foreign_disk { ReplicaReply::Lost } else { ReplicaReply::NoCopy })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::{HostCall, ReplicaAction, ReplicaCommand};
+use qvol_core::{HostCall, ReplicaAction, ReplicaCommand, ReplicaCondition, ReplicaStatus};
 
 use super::Run;
 use crate::{VolumeIndex, from_millis};
@@ -65,7 +65,8 @@ impl Run {
 
     /// Every replica must go. The operator discards them only if no
     /// host knows of the deletion any more. That takes two disks that lost state or, if settled
-    /// tombstones are forgotten, one that was rolled back to before its confirmation.
+    /// tombstones are forgotten, one that was rolled back to before its confirmation. They also
+    /// stay if a disk that lost the deletion completes a quorum without it, as a restore would.
     fn check_deletion(&mut self, volume: VolumeIndex) {
         let id = self.world.get_volume(volume).id;
         let is_known = self
@@ -82,7 +83,12 @@ impl Run {
         }
         let may_forget = self.plan.world.settings.max_settled_tombstone_count == 0;
         let may_have_revived = may_forget && self.damage.has_reverted_disk();
-        if !is_known && (may_have_revived || self.damage.count_losses() >= 2) {
+        let replicas =
+            self.world.list_hosts().map(|host| self.world.get_host_status(host).replicas);
+        let copies = Vec::from_iter(replicas.flatten().filter(|it| it.volume == id));
+        let is_like_restore = ReplicaStatus::find_undeleted_config(copies.iter()).is_some()
+            && copies.iter().any(|it| it.condition != ReplicaCondition::Intact);
+        if is_like_restore || (!is_known && (may_have_revived || self.damage.count_losses() >= 2)) {
             self.discard_leftovers(volume);
         }
         self.world.wait_until_replica_count(volume, 0);

@@ -223,16 +223,12 @@ fn a_recovery_applies_the_revert_of_its_source_only_if_that_was_committed() {
         detach_client(cluster, writer);
         cluster.run_for(from_millis(1000));
         // A stores the revert, and fails before the release of its range.
-        let configs = cluster.intercept(Action::Hold, ANY, &[B, C], match_request!(Configure(_)));
+        match is_committed {
+            true => cluster.intercept(Action::Drop, &[B, C], &[A], match_reply!(Ack { .. })),
+            false => cluster.intercept(Action::Drop, ANY, &[B, C], match_request!(Configure(_))),
+        };
         start_command(cluster, build_revert(&first));
-        cluster.run_for(from_millis(50));
-        if is_committed {
-            cluster.intercept(Action::Drop, &[B, C], &[A], match_reply!(Ack { .. }));
-            cluster.remove_rules(&[configs]);
-            cluster.run_for(from_millis(50));
-        } else {
-            cluster.partition(&[A], &[B, C]);
-        }
+        cluster.run_for(from_millis(100));
         cluster.cut_power(A);
         cluster.remove_all_rules();
         cluster.run_for(TIMEOUT);
@@ -242,7 +238,8 @@ fn a_recovery_applies_the_revert_of_its_source_only_if_that_was_committed() {
         detach_client(cluster, writer);
         revert_volume(cluster, &second);
         let reader = cluster.add_client(D, VOLUME);
-        cluster.read(reader, X);
+        let expected_value = if is_committed { reverted_value } else { value };
+        assert_eq!(cluster.read(reader, X), expected_value);
         cluster.run_for(from_millis(1000));
         [B, C].into_iter().for_each(|node| cluster.cut_power(node));
         cluster.start_node(A);
@@ -257,7 +254,7 @@ fn a_recovery_applies_the_revert_of_its_source_only_if_that_was_committed() {
         assert_eq!(cluster.call_host(A, call), Ok(Reply::Outcome(CommandOutcome::Done)));
         let recovered = cluster.find_volume(VolumeId(7)).unwrap();
         let reader = cluster.add_pinned_client(A, recovered);
-        assert_eq!(cluster.read(reader, X), if is_committed { reverted_value } else { value });
+        assert_eq!(cluster.read(reader, X), expected_value);
     }
 }
 

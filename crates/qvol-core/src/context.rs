@@ -16,9 +16,11 @@ use crate::{
     paths::PathFault,
 };
 
-/// In a restart storm, nearly every hint is right, and nearly every volume has yet to elect a controller.
-const STORM_SEARCH_POSTPONEMENT: Duration = Duration::from_secs(6);
-/// A round trip then takes about this long.
+/// The longest that a search waits for the links of a starting host.
+const MAX_CONNECTION_TIME: Duration = Duration::from_secs(6);
+/// Members that are asked in each lease interval have fallen silent after this long.
+const MAX_ANSWER_AGE: Duration = Duration::from_millis(750);
+/// In a restart storm, a round trip takes about this long.
 const STORM_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// A host that is overloaded within this time of its start takes the whole fleet to be starting.
 const RESTART_STORM_DURATION: Duration = Duration::from_secs(30);
@@ -75,7 +77,8 @@ pub(crate) struct Context {
     pub resuming_until: Duration,
     /// See [`crate::Gateway::is_overloaded`].
     pub is_overloaded: bool,
-    /// The host waits so long for a CPU that an election takes seconds.
+    /// The host is starting, and its links keep coming up.
+    pub is_connecting: bool,
     pub is_starved: bool,
     pub events: VecDeque<Event>,
     /// Messages to this gateway, which are handled within the same poll.
@@ -121,6 +124,7 @@ impl Context {
             is_restarting: false,
             resuming_until: Duration::ZERO,
             is_overloaded: false,
+            is_connecting: false,
             is_starved: false,
             events: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -195,9 +199,20 @@ impl Context {
         self.now < RESTART_STORM_DURATION
     }
 
+    /// Returns how much longer than usual a host may be silent, because its link may be yet to come.
+    pub fn get_connection_allowance(&self) -> Duration {
+        if self.is_connecting { MAX_CONNECTION_TIME } else { Duration::ZERO }
+    }
+
     /// Returns how much longer than usual the hints have to lead to a controller, before a search starts.
-    pub fn get_search_postponement(&self) -> Duration {
-        if self.is_in_restart_storm() { STORM_SEARCH_POSTPONEMENT } else { Duration::ZERO }
+    /// After a restart nearly every hint is right, and nearly every volume has yet to elect a controller.
+    pub fn get_search_postponement(&self, volume: VolumeId) -> Duration {
+        let route = self.routes.get(volume).filter(|_| self.is_starting());
+        let since = self.now.saturating_sub(MAX_ANSWER_AGE + self.get_min_query_interval() * 4);
+        match route.is_some_and(|route| route.has_current_quorum(since)) {
+            true => RESTART_STORM_DURATION,
+            false => self.get_connection_allowance(),
+        }
     }
 
     /// Returns how long a question to another host is not repeated.
@@ -207,11 +222,20 @@ impl Context {
 
     /// Asks the route's nodes where the volume is, and all hosts once that leads to no controller.
     pub fn locate_volume(&mut self, volume: VolumeId) {
+        self.advance_route(volume, false);
+    }
+
+    /// As [`Self::locate_volume`], for a client or a command. Overload does not delay its first search.
+    pub fn locate_awaited_volume(&mut self, volume: VolumeId) {
+        self.advance_route(volume, true);
+    }
+
+    fn advance_route(&mut self, volume: VolumeId, is_awaited: bool) {
         if self.routes.get(volume).is_none_or(|route| route.is_deleted) {
             return;
         }
-        if self.routes.record_wait(volume, self.get_search_postponement(), self.now) {
-            self.searches.request_target(SearchTarget::Volume(volume), self.now);
+        if self.routes.record_wait(volume, self.get_search_postponement(volume), self.now) {
+            self.searches.request_target(SearchTarget::Volume(volume), is_awaited, self.now);
         }
         self.ask_route(volume);
     }

@@ -29,6 +29,8 @@ pub(crate) struct Route {
     nodes: Vec<NodeId>,
     /// The node that set `confirmed_at`.
     confirmed_by: NodeId,
+    /// When each member last answered with the version of `config`.
+    answered_at: Vec<(NodeId, Duration)>,
     backoff: Backoff,
     queried_at: Option<Duration>,
     used_at: Duration,
@@ -37,6 +39,12 @@ pub(crate) struct Route {
 }
 
 impl Route {
+    /// Whether a quorum of `config` has known no newer one after `since`, so that the volume has not moved.
+    pub fn has_current_quorum(&self, since: Duration) -> bool {
+        let has_answered = |node| self.answered_at.iter().any(|it| it.0 == node && it.1 > since);
+        self.config.as_ref().is_some_and(|it| it.has_quorum(|member| has_answered(member.node)))
+    }
+
     pub fn outlives_deletion(&self, deletion: &VolumeConfig) -> bool {
         self.config.as_ref().is_some_and(|known| known.outlives_deletion(deletion))
     }
@@ -104,6 +112,13 @@ impl Routes {
             route.is_deleted &= config.is_deleted;
             route.nodes = VolumeLocation::from(&**config).nodes;
             route.backoff.reset();
+            route.answered_at.clear();
+        }
+        if route.config.as_ref().is_some_and(|known| known.version == config.version)
+            && config.get_members().any(|member| member.node == from)
+        {
+            route.answered_at.retain(|(node, _)| *node != from);
+            route.answered_at.push((from, now));
         }
         if location.is_committed && config.is_deleted {
             is_news |= !std::mem::replace(&mut route.is_deleted, true);

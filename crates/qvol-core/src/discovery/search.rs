@@ -4,9 +4,12 @@
 //! Each host passes a broadcast on once, to its *neighbors*: about 16 hosts that a hash of both ids
 //! selects. So a search costs the fleet no TLS handshake beyond those links, even if every host
 //! searches at once, as after a power loss.
+//!
+//! A broadcast that a guest waits for is *retained*, and sent to each neighbor that connects later. So it
+//! also reaches the hosts that start after it, and its origin need not repeat it.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem::take,
     sync::Arc,
     time::Duration,
@@ -18,7 +21,7 @@ use crate::{
     HostInfo, Message, NameCheck, NodeId, VolumeId, VolumeLocation, compute_name_hash,
     discovery::directory::{Directory, hash_pair},
     shard::rollback::history::DiskRestart,
-    timing::{SLOW_TICK, from_millis},
+    timing::{RETRANSMIT_INTERVAL, SLOW_TICK, from_millis},
 };
 
 /// The mean number of neighbors. With half of the fleet down, one host in 3,000 has none left.
@@ -33,11 +36,13 @@ const WIDENING_FACTOR: u64 = 4;
 const FIRST_WIDENING_TIME: Duration = Duration::from_secs(2);
 /// Broadcasts that arrive within this time share one message to each neighbor.
 const FORWARD_INTERVAL: Duration = from_millis(100);
+/// A host that has gained no link for this long has all that it can get.
+const CONNECTION_GAP: Duration = from_millis(500);
 /// A node's own broadcasts repeat at doubling intervals, which a new target resets.
 const MIN_ROUND_INTERVAL: Duration = from_millis(250);
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 /// Every host decodes each broadcast once for each neighbor, so a fleet that is short of CPU, and
-/// searches for that reason, would have time for nothing else. A host therefore postpones its next round
+/// searches for that reason, would have time for nothing else. A host therefore postpones its repeats
 /// by its scheduling delay for each broadcast that it has seen lately, and at most by this.
 const MAX_ROUND_POSTPONEMENT: Duration = Duration::from_secs(8);
 /// The intervals of forwarding and widening grow by this many scheduling delays.
@@ -48,8 +53,13 @@ const WIDENING_DELAY_FACTOR: u32 = 64;
 const TARGET_TIMEOUT: Duration = from_millis(1500);
 /// Peers that restart together learn each other's addresses from the seeds within this time.
 const ANNOUNCEMENT_DURATION: Duration = Duration::from_secs(8);
-/// A broadcast is recognized for one to two of these. [`MAX_HOP_COUNT`] ends one that is slower.
-const DUPLICATE_WINDOW: Duration = Duration::from_secs(5);
+/// How long a host retains a broadcast. It outlasts the promised recovery from a power loss.
+pub(crate) const RETENTION_TIME: Duration = Duration::from_secs(15);
+/// A broadcast is recognized for one to two of these, which exceeds [`RETENTION_TIME`].
+/// [`MAX_HOP_COUNT`] ends one that is slower.
+const DUPLICATE_WINDOW: Duration = Duration::from_secs(20);
+/// The longest that a batch widens, and the period for which recent broadcasts are counted.
+const BATCH_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_HOP_COUNT: u8 = 16;
 /// A broadcast reaches every host of a fleet of thousands within this many hops.
 const TYPICAL_HOP_COUNT: u32 = 4;
@@ -60,6 +70,8 @@ const MAX_TARGET_COUNT: usize = 4096;
 const MAX_FRONTENDS_PER_TARGET: usize = 16;
 const MAX_QUEUED_COUNT: usize = 4096;
 const MAX_SEEN_COUNT: usize = 1 << 17;
+/// The checks of about 60,000 names. Beyond this, the oldest broadcasts are not retained.
+const MAX_RETAINED_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum SearchTarget {
@@ -86,7 +98,7 @@ pub struct Broadcast {
     pub targets: Vec<SearchTarget>,
     /// The node that asks, which is the origin or a standalone frontend, and its checks.
     pub checks: Option<(NodeId, Vec<NameCheck>)>,
-    /// A handshake waits only for this, so even an overloaded host passes it on promptly.
+    /// A client or a command waits for this, so even an overloaded host passes it on promptly.
     pub is_urgent: bool,
 }
 
@@ -117,6 +129,10 @@ impl Broadcast {
         self.checks.as_ref().map_or(&[], |(_, checks)| checks)
     }
 
+    fn is_retained(&self) -> bool {
+        self.is_urgent || self.checks.is_some()
+    }
+
     pub(crate) fn estimate_bytes(&self) -> usize {
         let host_bytes = 128 * usize::from(self.host.is_some());
         20 + 9 * self.targets.len() + size_of_val(self.list_checks()) + host_bytes
@@ -139,6 +155,8 @@ pub type BroadcastBatch = Arc<[(Arc<Broadcast>, u8)]>;
 struct Request {
     expires_at: Duration,
     is_sent: bool,
+    /// A client or a command waits for the result.
+    is_awaited: bool,
     /// The standalone frontends that this host searches for.
     frontends: BTreeSet<NodeId>,
 }
@@ -149,8 +167,18 @@ pub(crate) struct Searches {
     requests: BTreeMap<SearchTarget, Request>,
     announced_version: Option<u64>,
     announce_until: Duration,
+    /// When all targets were last broadcast.
     sent_at: Option<Duration>,
+    /// When the next broadcast of new targets may leave.
+    next_urgent_at: Duration,
     interval: Duration,
+}
+
+/// The content of a node's own broadcast.
+pub(crate) struct SearchRound {
+    pub host: Option<HostInfo>,
+    pub targets: Vec<SearchTarget>,
+    pub is_urgent: bool,
 }
 
 impl Searches {
@@ -160,8 +188,10 @@ impl Searches {
     }
 
     /// Starts or continues a search. The caller repeats this until it has found `target`.
-    pub fn request_target(&mut self, target: SearchTarget, now: Duration) {
-        self.extend_request(target, now + TARGET_TIMEOUT);
+    pub fn request_target(&mut self, target: SearchTarget, is_awaited: bool, now: Duration) {
+        if let Some(request) = self.extend_request(target, now + TARGET_TIMEOUT) {
+            request.is_awaited |= is_awaited;
+        }
     }
 
     pub fn request_for_frontend(&mut self, frontend: NodeId, target: SearchTarget, now: Duration) {
@@ -170,6 +200,7 @@ impl Searches {
             && request.frontends.len() < MAX_FRONTENDS_PER_TARGET
             && request.frontends.insert(frontend)
         {
+            request.is_awaited |= frontend.is_frontend();
             self.interval = MIN_ROUND_INTERVAL;
         }
     }
@@ -201,13 +232,13 @@ impl Searches {
         requests.flat_map(|request| &request.frontends).copied().collect()
     }
 
-    /// Returns the record to announce and the targets, if a broadcast is due.
+    /// Returns the broadcast that is due. `postponement` does not delay the first one of an awaited target.
     pub fn start_round(
         &mut self,
         own_host: Option<&HostInfo>,
         postponement: Duration,
         now: Duration,
-    ) -> Option<(Option<HostInfo>, Vec<SearchTarget>)> {
+    ) -> Option<SearchRound> {
         let version = own_host.map(|host| host.version);
         if std::mem::replace(&mut self.announced_version, version) != version {
             self.announce_until = now + ANNOUNCEMENT_DURATION;
@@ -216,14 +247,34 @@ impl Searches {
         self.requests.retain(|_, request| now < request.expires_at || !request.is_sent);
         let host = own_host.filter(|_| now < self.announce_until);
         let is_early = self.sent_at.is_some_and(|at| now < at + self.interval + postponement);
-        if is_early || (host.is_none() && self.requests.is_empty()) {
+        let is_new = |request: &Request| request.is_awaited && !request.is_sent;
+        let is_urgent = self.requests.values().any(is_new);
+        if (is_early && !(is_urgent && now >= self.next_urgent_at))
+            || (host.is_none() && self.requests.is_empty())
+        {
             return None;
         }
-        self.sent_at = Some(now);
-        self.requests.values_mut().for_each(|request| request.is_sent = true);
-        self.interval = (self.interval * 2).min(MAX_ROUND_INTERVAL);
-        Some((host.cloned(), self.requests.keys().copied().collect()))
+        self.next_urgent_at = now + MIN_ROUND_INTERVAL;
+        if !is_early {
+            self.sent_at = Some(now);
+            self.interval = (self.interval * 2).min(MAX_ROUND_INTERVAL);
+        }
+        let mut targets = Vec::new();
+        for (target, request) in self.requests.iter_mut().filter(|it| !is_early || is_new(it.1)) {
+            request.is_sent = true;
+            targets.push(*target);
+        }
+        Some(SearchRound { host: host.filter(|_| !is_early).cloned(), targets, is_urgent })
     }
+}
+
+/// A broadcast that this host passes on.
+#[derive(Clone, Debug, Hash)]
+struct Forwarded {
+    broadcast: Arc<Broadcast>,
+    hop_count: u8,
+    /// The neighbors that have sent it here, and so do not need it.
+    senders: Vec<NodeId>,
 }
 
 /// Passes each broadcast on to this host's neighbors, once.
@@ -238,13 +289,27 @@ pub(crate) struct BroadcastGraph {
     widened_at: Option<Duration>,
     /// Since when too few neighbors have answered.
     silent_since: Option<Duration>,
-    queue: Vec<(Arc<Broadcast>, u8)>,
+    /// By origin and token.
+    queue: BTreeMap<(NodeId, u64), Forwarded>,
     /// The origins and tokens of the current and the previous [`DUPLICATE_WINDOW`].
     seen: [BTreeSet<(NodeId, u64)>; 2],
     rotated_at: Duration,
+    /// How many were new in the current and the previous [`BATCH_LIFETIME`].
+    recent_counts: [u32; 2],
+    counted_since: Duration,
     forwarded_at: Option<Duration>,
     /// The last batch, and its receivers. Neighbors that replace them get it too.
-    last_batch: Option<(BroadcastBatch, BTreeSet<NodeId>)>,
+    last_batch: Option<(Vec<Forwarded>, BTreeSet<NodeId>)>,
+    /// Each with its hop count, and the time until which it is retained.
+    retained: VecDeque<(Arc<Broadcast>, u8, Duration)>,
+    retained_bytes: usize,
+    /// The neighbors that have been sent all of `retained` from before the last batch.
+    current_neighbors: BTreeSet<NodeId>,
+    /// A receiver of the last batch has connected again, and needs `retained`.
+    has_reconnected_receiver: bool,
+    probed_at: Duration,
+    /// When a link of any channel last came up.
+    connected_at: Option<Duration>,
     scheduling_delay: Duration,
 }
 
@@ -255,8 +320,7 @@ impl BroadcastGraph {
 
     /// See [`MAX_ROUND_POSTPONEMENT`].
     pub fn get_round_postponement(&self) -> Duration {
-        let seen_count = self.seen.iter().map(BTreeSet::len).sum::<usize>() as u32;
-        (self.scheduling_delay * seen_count).min(MAX_ROUND_POSTPONEMENT)
+        (self.scheduling_delay * self.recent_counts.iter().sum()).min(MAX_ROUND_POSTPONEMENT)
     }
 
     pub fn get_scheduling_delay(&self) -> Duration {
@@ -267,24 +331,29 @@ impl BroadcastGraph {
         (FORWARD_INTERVAL + self.scheduling_delay * FORWARD_DELAY_FACTOR).min(MAX_FORWARD_INTERVAL)
     }
 
-    /// Returns how long a host that is as busy as this one holds a check at most.
-    pub fn estimate_hop_time(&self, is_early: bool) -> Duration {
-        let interval = if is_early { self.get_forward_interval() } else { FORWARD_INTERVAL };
-        interval + SLOW_TICK + self.scheduling_delay * HOP_DELAY_FACTOR
+    /// Returns how long an urgent broadcast takes to reach every host, if all are as busy as this one.
+    pub fn estimate_broadcast_time(&self) -> Duration {
+        (FORWARD_INTERVAL + SLOW_TICK + self.scheduling_delay * HOP_DELAY_FACTOR)
+            * TYPICAL_HOP_COUNT
     }
 
-    /// Whether a broadcast that this node queued at `queued_at` has had the time to reach every host.
-    pub fn has_reached_all_hosts(
-        &self,
-        queued_at: Duration,
-        hop_time: Duration,
-        now: Duration,
-    ) -> bool {
+    /// Whether an urgent broadcast that this node queued at `queued_at` has had the time to reach every host.
+    pub fn has_reached_all_hosts(&self, queued_at: Duration, now: Duration) -> bool {
         let start =
-            self.widened_at.unwrap_or_default().clamp(queued_at, queued_at + DUPLICATE_WINDOW);
+            self.widened_at.unwrap_or_default().clamp(queued_at, queued_at + BATCH_LIFETIME);
         // A search for responsive neighbors may be under way. It ends once every host has been tried.
-        let is_widening = self.silent_since.is_some() && now < queued_at + DUPLICATE_WINDOW;
-        !is_widening && now >= start + hop_time * TYPICAL_HOP_COUNT
+        let is_widening = self.silent_since.is_some() && now < queued_at + BATCH_LIFETIME;
+        !is_widening && now >= start + self.estimate_broadcast_time()
+    }
+
+    /// Whether links keep coming up, so that a host's silence may only mean that its turn has not come.
+    pub fn is_connecting(&self, now: Duration) -> bool {
+        let timeout = CONNECTION_GAP + self.scheduling_delay * HOP_DELAY_FACTOR;
+        self.connected_at.is_some_and(|at| now < at + timeout)
+    }
+
+    pub fn record_connection(&mut self, now: Duration) {
+        self.connected_at = Some(now);
     }
 
     /// Whether the control link to `node` broke or could not be dialed, and has not come up since.
@@ -304,15 +373,23 @@ impl BroadcastGraph {
         if node.is_frontend() {
             return;
         }
-        self.is_link_up.insert(node, is_up);
-        if is_up {
-            self.heard_at.insert(node, now);
-            self.silent_since = None;
+        // Only a first dial that succeeds delivers everything that was sent before.
+        let is_first = self.is_link_up.insert(node, is_up).is_none();
+        if !is_up {
+            return;
+        }
+        self.heard_at.insert(node, now);
+        self.silent_since = None;
+        if !is_first {
+            self.current_neighbors.remove(&node);
+            if let Some((_, receivers)) = &self.last_batch {
+                self.has_reconnected_receiver |= receivers.contains(&node);
+            }
         }
     }
 
     /// Records a batch from `from`, and returns the reply that shows `from` that this host is up. A
-    /// neighbor of the base degree needs none, because it gets each broadcast back.
+    /// neighbor of the base degree needs none, because it gets each of this host's batches.
     pub fn acknowledge_batch(
         &mut self,
         id: NodeId,
@@ -347,19 +424,14 @@ impl BroadcastGraph {
         }
         let since = *self.silent_since.get_or_insert(now);
         // A handshake waits for a check, which is not repeated.
-        let may_widen = now >= FIRST_WIDENING_TIME || self.list_last_checks().next().is_some();
+        let may_widen =
+            now >= FIRST_WIDENING_TIME || self.retained.iter().any(|it| it.0.checks.is_some());
         let is_due = may_widen && now >= since + self.get_widening_interval();
         if is_due {
             (self.widening_count, self.silent_since) = (self.widening_count + 1, Some(now));
             self.widened_at = Some(now);
         }
         is_due
-    }
-
-    /// Returns the broadcasts of the last batch that carry checks.
-    fn list_last_checks(&self) -> impl Iterator<Item = &(Arc<Broadcast>, u8)> {
-        let broadcasts = self.last_batch.iter().flat_map(|(batch, _)| batch.iter());
-        broadcasts.filter(|(broadcast, _)| broadcast.checks.is_some())
     }
 
     fn get_min_degree(&self) -> u64 {
@@ -370,75 +442,134 @@ impl BroadcastGraph {
         self.is_link_up.iter().filter(|(_, is_up)| **is_up).map(|(node, _)| *node)
     }
 
-    pub fn enqueue_broadcast(&mut self, broadcast: &Arc<Broadcast>, hop_count: u8) {
+    /// `from` is the neighbor that has sent `broadcast`, or this host.
+    pub fn enqueue_broadcast(&mut self, from: NodeId, broadcast: &Arc<Broadcast>, hop_count: u8) {
         let key = (broadcast.origin, broadcast.token);
+        if let Some(queued) = self.queue.get_mut(&key) {
+            if !queued.senders.contains(&from) {
+                queued.senders.push(from);
+            }
+            return;
+        }
         let has_room = self.queue.len() < MAX_QUEUED_COUNT && self.seen[0].len() < MAX_SEEN_COUNT;
         let is_valid = hop_count < MAX_HOP_COUNT && broadcast.targets.len() <= MAX_TARGET_COUNT;
         if has_room && is_valid && !self.seen[1].contains(&key) && self.seen[0].insert(key) {
-            self.queue.push((broadcast.clone(), hop_count + 1));
+            self.recent_counts[0] += 1;
+            let (broadcast, senders) = (broadcast.clone(), vec![from]);
+            self.queue.insert(key, Forwarded { broadcast, hop_count: hop_count + 1, senders });
         }
     }
 
-    /// Returns the broadcasts that are new to this host, if it is time to pass them on.
-    pub fn take_batch(&mut self, now: Duration) -> Option<BroadcastBatch> {
+    pub fn list_retained(&self) -> Vec<Arc<Broadcast>> {
+        self.retained.iter().map(|(broadcast, ..)| broadcast.clone()).collect()
+    }
+
+    fn remove_expired(&mut self, now: Duration) {
         if now >= self.rotated_at + DUPLICATE_WINDOW {
             self.seen[1] = take(&mut self.seen[0]);
             self.rotated_at = now;
         }
-        let age = self.forwarded_at.map_or(Duration::MAX, |at| now - at);
-        if self.last_batch.take_if(|_| age > DUPLICATE_WINDOW).is_some() {
+        if now >= self.counted_since + BATCH_LIFETIME {
+            (self.recent_counts, self.counted_since) = ([0, self.recent_counts[0]], now);
+        }
+        while let Some((broadcast, ..)) = self
+            .retained
+            .pop_front_if(|(.., until)| now >= *until || self.retained_bytes > MAX_RETAINED_BYTES)
+        {
+            self.retained_bytes -= broadcast.estimate_bytes();
+        }
+        let is_old = self.forwarded_at.is_some_and(|at| now > at + BATCH_LIFETIME);
+        if is_old && self.retained.is_empty() && self.last_batch.take().is_some() {
             (self.widening_count, self.silent_since) = (0, None);
         }
-        let is_urgent = self.queue.iter().any(|(broadcast, _)| broadcast.is_urgent);
+    }
+
+    /// Returns the broadcasts that are new to this host, if it is time to pass them on.
+    pub fn take_batch(&mut self, now: Duration) -> Option<Vec<Arc<Broadcast>>> {
+        self.remove_expired(now);
+        let is_urgent = self.queue.values().any(|it| it.broadcast.is_urgent);
         let interval = if is_urgent { FORWARD_INTERVAL } else { self.get_forward_interval() };
-        if self.queue.is_empty() || age < interval {
+        if self.queue.is_empty() || self.forwarded_at.is_some_and(|at| now < at + interval) {
             return None;
         }
         let responsive_count = self.count_responsive_neighbors() as u64;
         if responsive_count / WIDENING_FACTOR >= MIN_USABLE_NEIGHBOR_COUNT as u64 {
             self.widening_count = self.widening_count.saturating_sub(1);
         }
-        // Unlike a search, a check is not repeated, so it must also reach the neighbors that are added.
-        if self.silent_since.is_some() {
-            let room = MAX_QUEUED_COUNT - self.queue.len();
-            let checks = Vec::from_iter(self.list_last_checks().take(room).cloned());
-            self.queue.extend(checks);
+        let batch = Vec::from_iter(take(&mut self.queue).into_values());
+        for Forwarded { broadcast, hop_count, .. } in &batch {
+            if broadcast.is_retained() {
+                self.retained_bytes += broadcast.estimate_bytes();
+                self.retained.push_back((broadcast.clone(), *hop_count, now + RETENTION_TIME));
+            }
         }
-        let batch = BroadcastBatch::from(take(&mut self.queue));
+        let broadcasts = batch.iter().map(|it| it.broadcast.clone()).collect();
         self.forwarded_at = Some(now);
-        self.last_batch = Some((batch.clone(), BTreeSet::new()));
-        Some(batch)
+        let (_, receivers) = self.last_batch.replace((batch, BTreeSet::new())).unwrap_or_default();
+        self.current_neighbors.retain(|node| receivers.contains(node));
+        Some(broadcasts)
     }
 
-    /// Returns a message for each neighbor that has not been sent the last batch.
+    /// Returns a message for each neighbor that has not been sent the last batch, or the retained broadcasts.
     pub fn build_messages(
         &mut self,
         id: NodeId,
         directory: &Directory,
         now: Duration,
     ) -> Vec<(NodeId, Message)> {
+        let host_count = directory.get_catalog().hosts.len();
         // A new batch gets its receivers first, or they would all count as silent.
-        let mut messages = self.add_receivers(id, directory, false);
-        if self.last_batch.is_some()
-            && self.widen_if_silent(directory.get_catalog().hosts.len(), now)
-        {
-            messages.extend(self.add_receivers(id, directory, true));
+        let mut nodes = self.add_receivers(id, directory, false);
+        if self.last_batch.is_some() && self.widen_if_silent(host_count, now) {
+            nodes.extend(self.add_receivers(id, directory, true));
         }
+        let Some((_, receivers)) = &self.last_batch else { return Vec::new() };
+        if take(&mut self.has_reconnected_receiver) && !self.retained.is_empty() {
+            let outdated = receivers.difference(&self.current_neighbors);
+            nodes.extend(outdated.filter(|node| self.is_link_up(**node)));
+        }
+        // Only a message makes the transport dial again.
+        let mut messages = Vec::new();
+        if !self.retained.is_empty() && now >= self.probed_at + RETRANSMIT_INTERVAL {
+            self.probed_at = now;
+            let failed = receivers.difference(&nodes).filter(|node| {
+                self.has_link_failed(**node) && are_neighbors(id, **node, BASE_DEGREE, host_count)
+            });
+            messages.extend(failed.map(|node| (*node, Message::Broadcasts(<_>::default()))));
+        }
+        messages.extend(nodes.into_iter().map(|node| (node, self.build_batch_message(node))));
         messages
     }
 
+    /// The message may be empty, and then only shows `node` that this host is up.
+    fn build_batch_message(&mut self, node: NodeId) -> Message {
+        let needs_retained = !self.has_link_failed(node) && self.current_neighbors.insert(node);
+        let retained = self.retained.iter().take_while(|_| needs_retained);
+        let last = self.last_batch.iter().flat_map(|(batch, _)| batch).filter(|it| {
+            if needs_retained && it.broadcast.is_retained() {
+                false
+            } else {
+                !it.senders.contains(&node)
+            }
+        });
+        let batch = (retained.map(|(broadcast, hop_count, _)| (broadcast.clone(), *hop_count)))
+            .chain(last.map(|it| (it.broadcast.clone(), it.hop_count)));
+        Message::Broadcasts(batch.collect())
+    }
+
+    /// Returns the neighbors that become receivers of the last batch.
     fn add_receivers(
         &mut self,
         id: NodeId,
         directory: &Directory,
         is_widened: bool,
-    ) -> Vec<(NodeId, Message)> {
+    ) -> BTreeSet<NodeId> {
         let hosts = &directory.get_catalog().hosts;
         let mut degree = self.get_min_degree();
-        let Some((batch, receivers)) = &mut self.last_batch else { return Vec::new() };
+        let Some((_, receivers)) = &mut self.last_batch else { return BTreeSet::new() };
         let is_usable = |node: &&NodeId| self.is_link_up.get(node) != Some(&false);
         if !is_widened && receivers.iter().filter(is_usable).count() >= MIN_USABLE_NEIGHBOR_COUNT {
-            return Vec::new();
+            return BTreeSet::new();
         }
         let neighbors = loop {
             let is_neighbor = |node: &NodeId| are_neighbors(id, *node, degree, hosts.len());
@@ -449,8 +580,7 @@ impl BroadcastGraph {
             }
             degree *= 2;
         };
-        let added = neighbors.into_iter().filter(|node| receivers.insert(*node));
-        added.map(|node| (node, Message::Broadcasts(batch.clone()))).collect()
+        neighbors.into_iter().filter(|node| receivers.insert(*node)).collect()
     }
 }
 
@@ -465,7 +595,7 @@ mod tests {
     use super::*;
 
     /// Returns the rounds of 20 s in which 600 other hosts search too. The second target is requested once.
-    fn list_rounds(scheduling_delay: Duration) -> Vec<Vec<SearchTarget>> {
+    fn list_rounds(scheduling_delay: Duration, is_awaited: bool) -> Vec<Vec<SearchTarget>> {
         let (mut searches, mut graph) = (Searches::default(), BroadcastGraph::default());
         graph.set_scheduling_delay(scheduling_delay);
         for origin in (0..600).map(NodeId) {
@@ -477,13 +607,14 @@ mod tests {
                 checks: None,
                 is_urgent: false,
             };
-            graph.enqueue_broadcast(&broadcast.into(), 0);
+            graph.enqueue_broadcast(origin, &broadcast.into(), 0);
         }
         let rounds = (0..20_000).step_by(50).map(from_millis).filter_map(|now| {
-            searches.request_target(SearchTarget::Name(u32::from(now == from_millis(100))), now);
+            let target = SearchTarget::Name(u32::from(now == from_millis(100)));
+            searches.request_target(target, is_awaited, now);
             searches.start_round(None, graph.get_round_postponement(), now)
         });
-        rounds.map(|(_, targets)| targets).collect()
+        rounds.map(|round| round.targets).collect()
     }
 
     fn build_broadcast(token: u64, has_check: bool) -> Arc<Broadcast> {
@@ -497,7 +628,7 @@ mod tests {
         let mut graph = BroadcastGraph::default();
         graph.set_scheduling_delay(from_millis(25));
         let is_forwarded = [(0, true), (100, false), (101, true)].map(|(token, has_check)| {
-            graph.enqueue_broadcast(&build_broadcast(token, has_check), 0);
+            graph.enqueue_broadcast(NodeId(1), &build_broadcast(token, has_check), 0);
             graph.take_batch(from_millis(token)).is_some()
         });
         assert_eq!(is_forwarded, [true, false, true]);
@@ -514,7 +645,7 @@ mod tests {
         let (id, mut graph) = (NodeId::from_name("node0"), BroadcastGraph::default());
         for tick in 0..40 {
             let now = from_millis(125 * tick);
-            graph.enqueue_broadcast(&build_broadcast(tick, true), 0);
+            graph.enqueue_broadcast(NodeId(1), &build_broadcast(tick, true), 0);
             let batch = graph.take_batch(now).unwrap();
             let messages = graph.build_messages(id, &directory, now);
             assert!(
@@ -523,7 +654,9 @@ mod tests {
                 batch.len(),
                 messages.len()
             );
-            for (node, _) in messages {
+            for (node, message) in messages {
+                let Message::Broadcasts(batch) = message else { unreachable!() };
+                assert_eq!(batch.len(), 1);
                 graph.acknowledge_batch(id, &directory, node, &batch, now);
             }
         }
@@ -531,9 +664,16 @@ mod tests {
 
     #[test]
     fn starved_host_in_a_searching_fleet_broadcasts_seldom_and_drops_no_target() {
-        assert!(list_rounds(Duration::ZERO).len() >= 10);
-        let rounds = list_rounds(from_millis(20));
+        assert!(list_rounds(Duration::ZERO, false).len() >= 10);
+        let rounds = list_rounds(from_millis(20), false);
         assert_eq!(rounds.len(), 3);
         assert!(rounds[1].contains(&SearchTarget::Name(1)));
+    }
+
+    #[test]
+    fn starved_host_broadcasts_an_awaited_target_without_waiting_for_the_next_repeat() {
+        let rounds = list_rounds(from_millis(20), true);
+        assert_eq!(rounds.len(), 4);
+        assert_eq!(rounds[1], [SearchTarget::Name(1)]);
     }
 }

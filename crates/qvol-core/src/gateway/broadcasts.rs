@@ -1,27 +1,31 @@
 //! Sends, answers and passes on the broadcasts of [`crate::search`].
 
-use std::{collections::BTreeSet, slice::from_ref, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    slice::from_ref,
+    sync::Arc,
+};
 
 use super::{Gateway, candidate::send_evidence};
 use crate::{
     Broadcast, BroadcastBatch, Message, NodeId, SearchResult, SearchTarget, VolumeId,
-    VolumeLocation, context::Context,
+    VolumeLocation, context::Context, discovery::search::SearchRound,
 };
 
 /// A standalone frontend asks this many connected hosts to search, and one other.
 const CONNECTED_HOST_COUNT: usize = 2;
-/// The batches of at least 6 s.
-const MAX_EARLY_BATCH_COUNT: usize = 64;
 
 impl Gateway {
     pub(super) fn advance_broadcasts(&mut self) {
         let is_host = self.is_host();
         let context = &mut self.context;
+        context.is_connecting =
+            is_host && context.is_starting() && self.broadcast_graph.is_connecting(context.now);
         let (host, postponement) =
             (context.directory.get_own_host(), self.broadcast_graph.get_round_postponement());
         let round = context.searches.start_round(host, postponement, context.now);
         match round {
-            Some((host, targets)) if is_host => {
+            Some(SearchRound { host, targets, is_urgent }) if is_host => {
                 let token = context.allocate_token();
                 let broadcast = Arc::new(Broadcast {
                     origin: context.id,
@@ -29,11 +33,11 @@ impl Gateway {
                     host,
                     targets,
                     checks: None,
-                    is_urgent: false,
+                    is_urgent,
                 });
-                self.broadcast_graph.enqueue_broadcast(&broadcast, 0);
+                self.broadcast_graph.enqueue_broadcast(context.id, &broadcast, 0);
             }
-            Some((_, targets)) => {
+            Some(SearchRound { targets, .. }) => {
                 let connected = self.broadcast_graph.list_connected_hosts();
                 let mut nodes = context.rng.choose_multiple(connected, CONNECTED_HOST_COUNT);
                 nodes.extend(context.directory.choose_next_host(&mut context.rng));
@@ -46,13 +50,6 @@ impl Gateway {
         if let Some(batch) = self.broadcast_graph.take_batch(context.now) {
             self.answer_broadcasts(&batch);
             self.answer_broadcast_checks(&batch);
-            if !self.shards.are_all_open()
-                && self.context.is_starting()
-                && self.early_broadcasts.len() < MAX_EARLY_BATCH_COUNT
-                && batch.iter().any(|(broadcast, _)| broadcast.checks.is_some())
-            {
-                self.early_broadcasts.push(batch);
-            }
         }
         let context = &mut self.context;
         for (node, message) in
@@ -62,13 +59,11 @@ impl Gateway {
         }
     }
 
-    /// A disk that has just opened may hold a rival of a name whose check has passed this host.
+    /// A disk that has just opened may hold a volume whose search or check has passed this host.
     pub(super) fn answer_early_broadcasts(&mut self) {
-        let batches = std::mem::take(&mut self.early_broadcasts);
-        batches.iter().for_each(|batch| self.answer_broadcast_checks(batch));
-        if !self.shards.are_all_open() {
-            self.early_broadcasts = batches;
-        }
+        let broadcasts = self.broadcast_graph.list_retained();
+        self.answer_broadcasts(&broadcasts);
+        self.answer_broadcast_checks(&broadcasts);
     }
 
     pub(super) fn handle_broadcasts(&mut self, from: NodeId, batch: &BroadcastBatch) {
@@ -81,7 +76,7 @@ impl Gateway {
             if let Some(host) = &broadcast.host {
                 self.context.directory.merge_host(broadcast.origin, host);
             }
-            self.broadcast_graph.enqueue_broadcast(broadcast, *hop_count);
+            self.broadcast_graph.enqueue_broadcast(from, broadcast, *hop_count);
         }
     }
 
@@ -96,16 +91,19 @@ impl Gateway {
         }
     }
 
-    /// Each answer may need a dial, so only the hosts of a serving or deleted volume answer.
-    fn answer_broadcasts(&mut self, batch: &BroadcastBatch) {
+    fn answer_broadcasts(&mut self, batch: &[Arc<Broadcast>]) {
+        if batch.iter().all(|broadcast| broadcast.targets.is_empty()) {
+            return;
+        }
         let names =
             self.list_own_configs().map(|it| (SearchTarget::from_name(&it.name), it.volume));
         let names = BTreeSet::from_iter(names);
-        for (broadcast, _) in batch.iter() {
-            let mut volumes = BTreeSet::new();
+        for broadcast in batch {
+            // Whether each volume was found by its name.
+            let mut volumes = BTreeMap::new();
             for &target in &broadcast.targets {
                 let range = (target, VolumeId(0))..=(target, VolumeId(u64::MAX));
-                volumes.extend(names.range(range).map(|(_, volume)| *volume));
+                volumes.extend(names.range(range).map(|(_, volume)| (*volume, true)));
                 match target {
                     SearchTarget::Name(_) => {}
                     SearchTarget::Witnesses(restart) => {
@@ -116,21 +114,24 @@ impl Gateway {
                             send_evidence(&mut self.context, shard, stamps.to_vec());
                         }
                     }
-                    SearchTarget::Volume(volume) => _ = volumes.insert(volume),
+                    SearchTarget::Volume(volume) => _ = volumes.entry(volume).or_insert(false),
                 }
             }
-            for volume in volumes {
-                if let Some(result) = self.build_search_result(volume) {
+            for (volume, is_named) in volumes {
+                if let Some(result) = self.build_search_result(volume, is_named) {
                     self.context.send(broadcast.origin, Message::SearchResult(Box::new(result)));
                 }
             }
         }
     }
 
-    fn answer_broadcast_checks(&mut self, batch: &BroadcastBatch) {
-        let checks = batch.iter().flat_map(|(broadcast, _)| broadcast.list_checks());
+    fn answer_broadcast_checks(&mut self, batch: &[Arc<Broadcast>]) {
+        if batch.iter().all(|broadcast| broadcast.checks.is_none()) {
+            return;
+        }
+        let checks = batch.iter().flat_map(|broadcast| broadcast.list_checks());
         for conflict @ (check, ..) in &self.find_conflicts(checks) {
-            for (broadcast, _) in batch.iter().filter(|(it, _)| it.list_checks().contains(check)) {
+            for broadcast in batch.iter().filter(|it| it.list_checks().contains(check)) {
                 let Some((requester, _)) = broadcast.checks else { continue };
                 let answer = self.build_check_answer(requester, None, from_ref(conflict));
                 self.context.send(broadcast.origin, answer);
@@ -138,10 +139,12 @@ impl Gateway {
         }
     }
 
-    fn build_search_result(&self, volume: VolumeId) -> Option<SearchResult> {
+    /// An answer may need a dial, so a search by id only finds a serving or deleted volume. The origin of
+    /// one by name may know no member yet, and the members may wait for it to stand for election.
+    fn build_search_result(&self, volume: VolumeId, is_named: bool) -> Option<SearchResult> {
         let known = self.get_location(volume)?;
         let is_deleted = known.is_committed && known.config.is_deleted;
-        if !(known.has_controller || is_deleted) {
+        if !(known.has_controller || is_deleted || is_named) {
             return None;
         }
         let mut nodes = BTreeSet::from([self.context.id]);

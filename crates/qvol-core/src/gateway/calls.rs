@@ -162,7 +162,7 @@ impl Gateway {
                     return self.finish_call(token, result);
                 }
                 if controller.is_none() || outgoing.sent_at.is_some() {
-                    context.locate_volume(volume);
+                    context.locate_awaited_volume(volume);
                 }
                 let Some(epoch) = controller.filter(|_| is_due || controller != outgoing.epoch)
                 else {

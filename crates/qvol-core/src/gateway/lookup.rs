@@ -1,7 +1,11 @@
 //! Runs one [`Resolution`] for each selector, and gives its result to the connections and calls
 //! that wait for it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use super::Gateway;
 use crate::{
@@ -42,6 +46,8 @@ struct Handshake {
     tenant: Option<TenantId>,
     /// The volume under which the frontend has the connection.
     volume: Option<VolumeId>,
+    /// When its first lookup started.
+    started_at: Option<Duration>,
     /// `None` while the connection waits for a lookup.
     recheck_at: Option<Duration>,
 }
@@ -51,10 +57,16 @@ pub(super) struct Lookups {
     by_selector: BTreeMap<VolumeSelector, Lookup>,
     handshakes: BTreeMap<ConnectionId, Handshake>,
     query_budget: QueryBudget,
+    /// Every lookup may be able to advance.
     pub is_dirty: bool,
+    dirty_selectors: BTreeSet<VolumeSelector>,
 }
 
 impl Lookups {
+    pub fn mark_dirty(&mut self, name: &str) {
+        self.update_resolutions(name, |_| {});
+    }
+
     pub fn add_connection(
         &mut self,
         id: ConnectionId,
@@ -70,6 +82,7 @@ impl Lookups {
                 snapshot,
                 tenant: None,
                 volume: None,
+                started_at: None,
                 recheck_at: None,
             },
         );
@@ -109,9 +122,9 @@ impl Lookups {
     /// Applies `update` to each resolution of `name`, with or without an id.
     fn update_resolutions(&mut self, name: &str, mut update: impl FnMut(&mut Resolution)) {
         let lookups = self.by_selector.range_mut(VolumeSelector::from(name)..);
-        for (_, lookup) in lookups.take_while(|(selector, _)| selector.name == name) {
+        for (selector, lookup) in lookups.take_while(|(selector, _)| selector.name == name) {
             update(&mut lookup.resolution);
-            self.is_dirty = true;
+            self.dirty_selectors.insert(selector.clone());
         }
     }
 }
@@ -171,28 +184,41 @@ impl Gateway {
         if crate::validate_name(&selector.name).is_err() {
             return self.finish_lookup(waiter, Err(OpenError::UnknownVolume));
         }
-        let checked_volume = match waiter {
-            Waiter::Connection(id) => self.lookups.handshakes.get(&id).and_then(|it| it.volume),
+        let now = self.context.now;
+        let handshake = match waiter {
+            Waiter::Connection(id) => self.lookups.handshakes.get_mut(&id),
             Waiter::Watch(_) | Waiter::Call(_) => None,
         };
+        let (checked_volume, requested_at) =
+            handshake.map_or((None, now), |it| (it.volume, *it.started_at.get_or_insert(now)));
+        self.lookups.dirty_selectors.insert(selector.clone());
         let lookup = self.lookups.by_selector.entry(selector).or_insert_with_key(|selector| {
-            let resolution = Resolution::new(&mut self.context, selector.clone(), checked_volume);
+            let resolution =
+                Resolution::new(&mut self.context, selector.clone(), checked_volume, requested_at);
             Lookup { resolution, waiters: Vec::new(), late_waiters: Vec::new() }
         });
         lookup.resolution.retain_checked_volume(checked_volume);
         let is_late = lookup.resolution.has_sent_query();
         if is_late { &mut lookup.late_waiters } else { &mut lookup.waiters }.push(waiter);
-        self.lookups.is_dirty = true;
     }
 
-    pub(super) fn advance_lookups(&mut self) {
-        for (selector, mut lookup) in std::mem::take(&mut self.lookups.by_selector) {
+    /// Returns whether any lookup was dirty.
+    pub(super) fn advance_lookups(&mut self) -> bool {
+        let mut selectors = std::mem::take(&mut self.lookups.dirty_selectors);
+        let is_dirty = std::mem::take(&mut self.lookups.is_dirty);
+        if is_dirty {
+            selectors = self.lookups.by_selector.keys().cloned().collect();
+        }
+        for selector in &selectors {
+            let Some(lookup) = self.lookups.by_selector.get_mut(selector) else { continue };
             let (configs, budget) = (self.shards.get_configs(), &mut self.lookups.query_budget);
             let (context, checks) = (&mut self.context, &mut self.name_checks);
-            let Some(result) = lookup.resolution.advance(context, configs, budget, checks) else {
-                self.lookups.by_selector.insert(selector, lookup);
+            let graph = &self.broadcast_graph;
+            let Some(result) = lookup.resolution.advance(context, configs, budget, checks, graph)
+            else {
                 continue;
             };
+            let Some(mut lookup) = self.lookups.by_selector.remove(selector) else { continue };
             if result.is_ok() {
                 lookup.waiters.append(&mut lookup.late_waiters);
             }
@@ -203,6 +229,7 @@ impl Gateway {
                 self.start_lookup(selector.clone(), waiter);
             }
         }
+        is_dirty || !selectors.is_empty()
     }
 
     fn finish_lookup(&mut self, waiter: Waiter, result: ResolutionResult) {

@@ -151,8 +151,6 @@ pub struct Gateway {
     publications: publications::Publications,
     gossip: Gossip,
     broadcast_graph: BroadcastGraph,
-    /// The batches with name checks that came before the disks had opened.
-    early_broadcasts: Vec<crate::BroadcastBatch>,
     timers: Timers,
     duplicate_peers: Vec<NodeId>,
     incompatible_peers: Vec<crate::IncompatiblePeer>,
@@ -196,7 +194,6 @@ impl Gateway {
             published_statuses: PublishedStatuses::default(),
             candidates: BTreeMap::new(),
             deferred_elections: Default::default(),
-            early_broadcasts: Vec::new(),
             lookups: Lookups::default(),
             name_checks: NameChecks::default(),
             name_watches: Default::default(),
@@ -263,8 +260,7 @@ impl Gateway {
         if self.shards.take_new_election() {
             self.run_elections();
         }
-        while std::mem::take(&mut self.lookups.is_dirty) {
-            self.advance_lookups();
+        while self.advance_lookups() {
             self.advance_name_checks();
         }
         self.frontend.flush(&mut self.context);
@@ -312,6 +308,7 @@ impl Gateway {
 
     /// A connection to `peer` was established, by either side; a seed is introduced this way.
     pub fn handle_link_up(&mut self, peer: Endpoint, channel: Channel) {
+        self.broadcast_graph.record_connection(self.context.now);
         if channel == Channel::Control {
             self.context.suspicions.record_connection(peer.node);
             // First, so that a heartbeat that has waited for this link counts as just sent.

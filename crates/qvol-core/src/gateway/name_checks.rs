@@ -4,8 +4,8 @@
 //! the last answer. In a large one that would take a connection for each pair of hosts, so it is
 //! broadcast, only a host that knows another volume answers, and the round ends after a timeout.
 //!
-//! On a starved host in a restart storm, a round is *early*: it starts long before its volumes serve, so
-//! hosts may hold it as long as a search.
+//! A round stays valid while a lookup uses it, for at most [`RETENTION_TIME`]. For that long it also
+//! reaches the hosts that come up later, so it can start before its volumes serve.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,6 +17,7 @@ use super::Gateway;
 use crate::{
     Broadcast, MAX_NAME_CHECK_COUNT, Message, NameCheck, NameCheckAnswer, NodeId, VolumeLocation,
     context::Context,
+    discovery::search::{BroadcastGraph, RETENTION_TIME},
     timing::{RETRANSMIT_INTERVAL, from_millis},
 };
 
@@ -25,34 +26,53 @@ const MAX_DIRECT_HOST_COUNT: usize = 64;
 /// A host that has not answered by then counts as unreachable. It grows with the scheduling delay.
 const ANSWER_TIMEOUT: Duration = from_millis(500);
 const ANSWER_DELAY_FACTOR: u32 = 16;
-/// How soon a host that has not answered is asked again.
+/// How soon a host that has not answered is asked again. It grows in the same way.
 const REPEAT_INTERVAL: Duration = from_millis(150);
-/// A round that ended longer ago than this is repeated for a lookup that still needs it.
-const RESULT_LIFETIME: Duration = Duration::from_secs(1);
-const EARLY_RESULT_LIFETIME: Duration = Duration::from_secs(8);
-/// An early round takes about 5 s, and the next should end before its result expires.
-const EARLY_RENEWAL_AGE: Duration = Duration::from_secs(3);
+/// Lookups use their round in each tick.
+const IDLE_TIMEOUT: Duration = from_millis(500);
+/// The checks of this long share a broadcast.
+const BROADCAST_INTERVAL: Duration = from_millis(100);
+/// A create succeeds only once this many hosts hold the volume.
+const MIN_HOLDER_COUNT: usize = crate::REPLICA_COUNT / 2 + 1;
 /// A standalone frontend has this many connected hosts broadcast for it, and one other.
 const CONNECTED_HOST_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum RoundState {
     Pending,
-    /// Every reachable host has had the time to answer.
+    /// Every reachable host has answered, or a broadcast has had the time to reach them.
     Complete,
-    Expired,
+    /// A host whose link has not failed has been silent for [`ANSWER_TIMEOUT`].
+    TimedOut {
+        /// The hosts that have not answered are enough to hold a whole volume.
+        may_hide_volume: bool,
+    },
 }
 
 #[derive(Clone, Debug, Default, Hash)]
 struct Round {
     checks: Vec<NameCheck>,
-    is_early: bool,
     /// When the round was first and last sent.
     sent_at: Option<(Duration, Duration)>,
-    completed_at: Option<Duration>,
+    used_at: Duration,
     answered: BTreeSet<NodeId>,
     /// The most hosts that any host that answered knows.
     max_host_count: usize,
+}
+
+impl Round {
+    fn is_expired(&self, now: Duration) -> bool {
+        self.sent_at.is_some_and(|(first_at, _)| now >= first_at + RETENTION_TIME)
+    }
+
+    fn list_silent_hosts<'a>(&self, context: &'a Context) -> impl Iterator<Item = &'a NodeId> {
+        context.directory.get_catalog().hosts.keys().filter(|node| !self.answered.contains(node))
+    }
+
+    fn is_answered(&self, context: &Context, graph: &BroadcastGraph) -> bool {
+        self.list_silent_hosts(context).all(|node| graph.has_link_failed(*node))
+            && context.directory.get_catalog().hosts.len() >= self.max_host_count
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -68,86 +88,83 @@ impl NameChecks {
         context.directory.get_catalog().hosts.len() > MAX_DIRECT_HOST_COUNT
     }
 
-    /// Returns the token of the round that will carry `check`. A new round gets `unused_token`.
-    pub fn add_check(&mut self, check: NameCheck, is_early: bool, unused_token: u64) -> u64 {
-        let open_round = self.rounds.iter().rfind(|(_, round)| round.is_early == is_early);
-        let open_round = open_round.filter(|(_, round)| {
+    /// Returns the token of the round that will carry `check`.
+    pub fn add_check(&mut self, context: &mut Context, check: NameCheck) -> u64 {
+        let open_round = self.rounds.last_key_value().filter(|(_, round)| {
             round.sent_at.is_none() && round.checks.len() < MAX_NAME_CHECK_COUNT
         });
-        let token = open_round.map_or(unused_token, |(token, _)| *token);
-        let round = self.rounds.entry(token).or_insert(Round { is_early, ..Round::default() });
+        let token = open_round.map_or_else(|| context.allocate_token(), |(token, _)| *token);
+        let round = self.rounds.entry(token).or_default();
         round.checks.push(check);
+        round.used_at = context.now;
         token
     }
 
-    /// Whether a volume that does not serve yet needs another early round after that of `token`.
-    pub fn is_renewal_due(&self, token: u64, now: Duration) -> bool {
-        let completed_at = self.rounds.get(&token).and_then(|round| round.completed_at);
-        completed_at.is_some_and(|at| now >= at + EARLY_RENEWAL_AGE)
+    /// Keeps the round of `token`. Returns false if it has expired.
+    pub fn keep_round(&mut self, token: u64, now: Duration) -> bool {
+        let round = self.rounds.get_mut(&token).filter(|round| !round.is_expired(now));
+        round.map(|round| round.used_at = now).is_some()
     }
 
-    pub fn get_state(&self, token: u64) -> RoundState {
-        match self.rounds.get(&token) {
-            Some(round) if round.completed_at.is_some() => RoundState::Complete,
-            Some(_) => RoundState::Pending,
-            None => RoundState::Expired,
+    /// `needed_at` is when the volume began to serve. The hosts have [`ANSWER_TIMEOUT`] from then.
+    pub fn get_state(
+        &self,
+        context: &Context,
+        graph: &BroadcastGraph,
+        token: u64,
+        needed_at: Duration,
+    ) -> RoundState {
+        let Some(round @ Round { sent_at: Some((sent_at, _)), .. }) = self.rounds.get(&token)
+        else {
+            return RoundState::Pending;
+        };
+        let timeout = ANSWER_TIMEOUT + graph.get_scheduling_delay() * ANSWER_DELAY_FACTOR;
+        match Self::is_broadcast(context) {
+            true if graph.has_reached_all_hosts(*sent_at, context.now) => RoundState::Complete,
+            false if round.is_answered(context, graph) => RoundState::Complete,
+            false if context.now >= needed_at.max(*sent_at) + timeout => RoundState::TimedOut {
+                may_hide_volume: round.list_silent_hosts(context).count() >= MIN_HOLDER_COUNT,
+            },
+            _ => RoundState::Pending,
         }
     }
 }
 
 impl Gateway {
-    /// Sends the rounds that are due, and completes those that have nothing left to wait for.
+    /// Sends the rounds that are due, and removes those that no lookup uses.
     pub(super) fn advance_name_checks(&mut self) {
         let (now, mut rounds) = (self.context.now, std::mem::take(&mut self.name_checks.rounds));
-        let is_direct = !NameChecks::is_broadcast(&self.context);
-        rounds.retain(|_, round| {
-            let lifetime = if round.is_early { EARLY_RESULT_LIFETIME } else { RESULT_LIFETIME };
-            round.completed_at.is_none_or(|at| now < at + lifetime)
-        });
-        let broadcast_at = self.name_checks.broadcast_at;
-        for (&token, round) in rounds.iter_mut().filter(|(_, it)| it.completed_at.is_none()) {
-            let hop_time = self.broadcast_graph.estimate_hop_time(round.is_early);
-            let is_complete = match round.sent_at {
-                _ if is_direct => self.ask_each_host(token, round),
-                Some((_, last_at)) => {
-                    self.broadcast_graph.has_reached_all_hosts(last_at, hop_time, now)
-                }
-                None if broadcast_at.is_none_or(|at| now >= at + hop_time) => {
-                    self.broadcast_checks(round);
-                    (round.sent_at, self.name_checks.broadcast_at) = (Some((now, now)), Some(now));
-                    false
-                }
-                None => false,
-            };
-            if is_complete {
-                round.completed_at = Some(now);
-                self.lookups.is_dirty = true;
+        rounds.retain(|_, round| now < round.used_at + IDLE_TIMEOUT);
+        let may_broadcast =
+            self.name_checks.broadcast_at.is_none_or(|at| now >= at + BROADCAST_INTERVAL);
+        for (&token, round) in &mut rounds {
+            if !NameChecks::is_broadcast(&self.context) {
+                self.ask_silent_hosts(token, round);
+            } else if round.sent_at.is_none() && may_broadcast {
+                self.broadcast_checks(&round.checks);
+                (round.sent_at, self.name_checks.broadcast_at) = (Some((now, now)), Some(now));
             }
         }
         self.name_checks.rounds = rounds;
     }
 
-    /// Returns whether `round` is complete.
-    fn ask_each_host(&mut self, token: u64, round: &mut Round) -> bool {
-        let (context, graph) = (&mut self.context, &self.broadcast_graph);
-        let (now, hosts) = (context.now, context.directory.get_catalog().hosts.clone());
-        let silent_hosts = hosts.keys().filter(|node| !round.answered.contains(node));
+    fn ask_silent_hosts(&mut self, token: u64, round: &mut Round) {
+        let (context, now) = (&self.context, self.context.now);
+        let interval =
+            REPEAT_INTERVAL + self.broadcast_graph.get_scheduling_delay() * ANSWER_DELAY_FACTOR;
         let (first_at, last_at) = round.sent_at.unzip();
-        let first_at = first_at.unwrap_or(now);
-        if last_at.is_none_or(|at| now >= at + REPEAT_INTERVAL) {
-            round.sent_at = Some((first_at, now));
-            for node in silent_hosts.clone() {
-                context.send(*node, Message::CheckNames { token, checks: round.checks.clone() });
+        if last_at.is_none_or(|at| now >= at + interval) {
+            round.sent_at = Some((first_at.unwrap_or(now), now));
+            for node in Vec::from_iter(round.list_silent_hosts(context).copied()) {
+                let checks = round.checks.clone();
+                self.context.send(node, Message::CheckNames { token, checks });
             }
         }
-        let timeout = ANSWER_TIMEOUT + graph.get_scheduling_delay() * ANSWER_DELAY_FACTOR;
-        let is_answered = silent_hosts.into_iter().all(|node| graph.has_link_failed(*node));
-        (is_answered && hosts.len() >= round.max_host_count) || now >= first_at + timeout
     }
 
-    fn broadcast_checks(&mut self, Round { checks, is_early, .. }: &Round) {
+    fn broadcast_checks(&mut self, checks: &[NameCheck]) {
         if self.is_host() {
-            return self.broadcast_checks_for(self.context.id, checks.to_vec(), *is_early);
+            return self.broadcast_checks_for(self.context.id, checks.to_vec(), false);
         }
         let context = &mut self.context;
         let connected = self.broadcast_graph.list_connected_hosts();
@@ -175,7 +192,7 @@ impl Gateway {
             checks,
             is_urgent: !is_early,
         };
-        self.broadcast_graph.enqueue_broadcast(&Arc::new(broadcast), 0);
+        self.broadcast_graph.enqueue_broadcast(origin, &Arc::new(broadcast), 0);
         self.advance_broadcasts();
     }
 
@@ -263,7 +280,9 @@ impl Gateway {
         if let Some(round) = answer.token.and_then(|it| self.name_checks.rounds.get_mut(&it)) {
             round.answered.insert(from);
             round.max_host_count = round.max_host_count.max(answer.host_count);
-            self.lookups.is_dirty = true;
+            if round.is_answered(&self.context, &self.broadcast_graph) {
+                round.checks.iter().for_each(|check| self.lookups.mark_dirty(&check.name));
+            }
         }
         if answer.host_count > self.context.directory.get_catalog().hosts.len() {
             self.pull_catalog(from);

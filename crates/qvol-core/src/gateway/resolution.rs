@@ -21,6 +21,7 @@ use crate::{
     Message, NameAnswer, NameCheck, NameKind, NodeId, OpenError, REPLICA_COUNT, SearchTarget,
     StoredName, VolumeConfig, VolumeId, VolumeLocation, VolumeSelector,
     context::Context,
+    discovery::search::BroadcastGraph,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
 };
 
@@ -34,6 +35,11 @@ const STORE_TIMEOUT: Duration = from_millis(500);
 const CONFIRMATION_LIFETIME: Duration = LEASE_INTERVAL.saturating_mul(3);
 /// An older answer of the store is not used for a check.
 const STORE_ANSWER_LIFETIME: Duration = from_millis(750);
+/// A check is repeated for a volume that has not served for this long, unless the host is starting.
+const MAX_SERVICE_GAP: Duration = Duration::from_secs(1);
+/// How long after its start a handshake waits for silent hosts that may hold another volume of its name,
+/// unless the store confirms the owner. A waiting client's P4 is unaffected, and a new one's keeps 6 s.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Outlasts an election, and the lease of a member that has missed its volume's deletion.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the store has to make a query to all hosts unnecessary, by the cost of that query.
@@ -108,16 +114,18 @@ pub(crate) struct Resolution {
     selector: VolumeSelector,
     token: u64,
     started_at: Duration,
+    /// When the first waiter's handshake or call started. A handshake can need several resolutions.
+    requested_at: Duration,
     /// When [`LOOKUP_TIMEOUT`] last started.
     hinted_at: Duration,
     /// Since when a serving volume has not been the only candidate.
     contested_at: Option<Duration>,
     /// The volumes that hosts have named during this resolution.
     found: BTreeMap<VolumeId, VolumeLocation>,
-    /// The serving volume whose name is being checked, and the token of that round.
+    /// The volume whose name is being checked, and the token of that round.
     check: Option<(VolumeId, u64)>,
-    /// The early round before that of `check`, whose result serves until it expires.
-    previous_round: Option<u64>,
+    /// When the volume of `check` was first and last seen to serve, without a gap of [`MAX_SERVICE_GAP`].
+    served_at: Option<(Duration, Duration)>,
     /// The volumes that a check has found, and whether only cached listings show them.
     rivals: BTreeMap<VolumeId, bool>,
     /// The volume that has passed the check for the handshakes that are resolved again.
@@ -132,9 +140,18 @@ impl Resolution {
         context: &mut Context,
         selector: VolumeSelector,
         checked_volume: Option<VolumeId>,
+        requested_at: Duration,
     ) -> Self {
         let (token, now) = (context.allocate_token(), context.now);
-        Self { selector, token, started_at: now, hinted_at: now, checked_volume, ..Self::default() }
+        Self {
+            selector,
+            token,
+            started_at: now,
+            requested_at,
+            hinted_at: now,
+            checked_volume,
+            ..Self::default()
+        }
     }
 
     /// Adds a waiter, for which only `volume` has passed the check.
@@ -188,6 +205,7 @@ impl Resolution {
         own_configs: impl Iterator<Item = &'a Arc<VolumeConfig>>,
         budget: &mut QueryBudget,
         checks: &mut NameChecks,
+        graph: &BroadcastGraph,
     ) -> Option<ResolutionResult> {
         let candidates = self.list_candidates(context, own_configs);
         let pinned_route = self.selector.id.and_then(|volume| context.routes.get(volume));
@@ -197,9 +215,9 @@ impl Resolution {
             }
             Err(OpenError::DeletedVolume)
         } else if candidates.is_empty() || self.are_all_denied(context, &candidates) {
-            Err(self.advance_without_candidates(context, budget)?)
+            Err(self.advance_without_candidates(context, budget, graph)?)
         } else {
-            self.choose_candidate(context, &candidates, checks)?
+            self.choose_candidate(context, &candidates, checks, graph)?
         };
         context.searches.cancel_target(self.get_search_target());
         Some(result)
@@ -280,6 +298,7 @@ impl Resolution {
         context: &mut Context,
         candidates: &BTreeMap<VolumeId, BTreeSet<NodeId>>,
         checks: &mut NameChecks,
+        graph: &BroadcastGraph,
     ) -> Option<ResolutionResult> {
         let now = context.now;
         self.hinted_at = now;
@@ -312,34 +331,39 @@ impl Resolution {
         let is_overdue = serving.is_empty() && now >= self.started_at + HINT_TIMEOUT;
         if is_overdue || self.contested_at.is_some() {
             self.ask_store(context);
-            if !is_overdue
-                || now >= self.started_at + HINT_TIMEOUT + context.get_search_postponement()
-            {
-                context.searches.request_target(self.get_search_target(), now);
+            // A listed host that lacks the name shows that the listing is outdated.
+            let is_outdated = self.found.is_empty() && !self.lookup.answered.is_empty();
+            let postponements = candidates.keys().map(|it| context.get_search_postponement(*it));
+            let postponement = postponements.min().filter(|_| !is_outdated).unwrap_or_default();
+            if !is_overdue || now >= self.started_at + HINT_TIMEOUT + postponement {
+                context.searches.request_target(self.get_search_target(), true, now);
             }
         }
-        // After a restart, the broadcast's timeout can pass while the volume elects its controller.
-        let is_early = context.is_starved;
-        if context.is_starting()
-            && context.is_restarted
-            && self.selector.id.is_none()
-            && serving.is_empty()
+        if self.served_at.take_if(|(_, last_at)| now > *last_at + MAX_SERVICE_GAP).is_some()
+            && !context.is_starting()
+        {
+            self.check = None;
+        }
+        self.check.inspect(|(_, token)| _ = checks.keep_round(*token, now));
+        // After a restart, the check runs while the volumes elect their controllers, and they share a round.
+        if is_overdue
+            && context.is_starting()
             && context.directory.get_own_host().is_some()
-            && NameChecks::is_broadcast(context)
-            && let Some(&volume) = candidates.keys().next()
-            // A result that is not early expires soon, so it waits for the first member's answer.
-            && (is_early || context.routes.get(volume).is_some_and(|route| route.config.is_some()))
+            && let Some(volume) = self.check.map(|it| it.0).or(candidates.keys().next().copied())
+            && self.needs_check(volume)
         {
             // Without the config's details, the hosts name more conflicts, and `has_other_owner` filters them.
+            let config = context.routes.get(volume).and_then(|route| route.config.as_ref());
             let name = self.selector.name.clone();
             let check = NameCheck { name, volume, created_unix_time: 0, predecessors: Vec::new() };
-            self.check_name(context, check, is_early, checks);
+            let predecessors = config.map(|it| it.predecessors.clone()).unwrap_or_default();
+            self.join_round(context, NameCheck { predecessors, ..check }, checks);
         }
         if let [config] = &serving[..]
             && !self.has_other_owner(context, config, candidates.keys())
         {
             let is_complete = self.selector.id.is_some()
-                || (self.check_name(context, (&**config).into(), false, checks)
+                || (self.check_name(context, config, checks, graph)
                     // A direct round has asked these hosts too, and does not wait for a dead one.
                     && ((self.check.is_some() && !NameChecks::is_broadcast(context))
                         || !self.lookup.is_awaiting_host(now)));
@@ -360,44 +384,67 @@ impl Resolution {
         None
     }
 
-    /// Asks the store and the hosts for another owner of the name of `check`. Returns whether
+    fn needs_check(&self, volume: VolumeId) -> bool {
+        let kinds = [NameKind::Generated, NameKind::Recovered];
+        self.selector.id.is_none()
+            && self.checked_volume != Some(volume)
+            && kinds.iter().all(|it| it.parse_id(&self.selector.name) != Some(volume))
+    }
+
+    /// Returns the token of a valid round with `check`.
+    fn join_round(
+        &mut self,
+        context: &mut Context,
+        check: NameCheck,
+        checks: &mut NameChecks,
+    ) -> u64 {
+        let volume = check.volume;
+        if self.check.take_if(|(checked, _)| *checked != volume).is_some() {
+            self.served_at = None;
+        }
+        let token = self.check.map(|it| it.1).filter(|it| checks.keep_round(*it, context.now));
+        let token = token.unwrap_or_else(|| checks.add_check(context, check));
+        self.check = Some((volume, token));
+        token
+    }
+
+    /// Asks the store and the hosts for another owner of the name of the serving `config`. Returns whether
     /// they have answered, or count as unreachable.
     fn check_name(
         &mut self,
         context: &mut Context,
-        check: NameCheck,
-        is_early: bool,
+        config: &VolumeConfig,
         checks: &mut NameChecks,
+        graph: &BroadcastGraph,
     ) -> bool {
-        let volume = Some(check.volume);
-        let kinds = [NameKind::Generated, NameKind::Recovered];
-        if self.checked_volume == volume
-            || kinds.iter().any(|it| it.parse_id(&check.name) == volume)
-        {
+        if !self.needs_check(config.volume) {
             return true;
         }
-        let token = self.check.filter(|(checked, _)| *checked == check.volume).map(|it| it.1);
-        let state = token.map_or(RoundState::Expired, |token| checks.get_state(token));
-        let is_renewal = is_early && token.is_some_and(|it| checks.is_renewal_due(it, context.now));
-        if state == RoundState::Expired || is_renewal {
-            self.previous_round = token;
-            self.check =
-                Some((check.volume, checks.add_check(check, is_early, context.allocate_token())));
-            // An answer from before the volume served may be hours old.
-            let is_old = |(_, at): &mut (_, Duration)| context.now > *at + STORE_ANSWER_LIFETIME;
-            if let Some((stored, _)) = self.lookup.stored.take_if(is_old) {
-                self.lookup.store_asked_at = None;
-                if let StoredName::Present(location) = stored {
-                    self.add_hint(location);
-                }
+        let (now, token) = (context.now, self.join_round(context, config.into(), checks));
+        // An answer from before the volume served may be hours old.
+        let is_old = |(_, at): &mut (_, Duration)| now > *at + STORE_ANSWER_LIFETIME;
+        if self.served_at.is_none()
+            && let Some((stored, _)) = self.lookup.stored.take_if(is_old)
+        {
+            self.lookup.store_asked_at = None;
+            if let StoredName::Present(location) = stored {
+                self.add_hint(location);
             }
         }
+        let needed_at = self.served_at.map_or(now, |(first_at, _)| first_at);
+        self.served_at = Some((needed_at, now));
         if self.lookup.stored.is_none() {
             self.ask_store(context);
         }
-        let previous_state = self.previous_round.map(|token| checks.get_state(token));
-        (state == RoundState::Complete || previous_state == Some(RoundState::Complete))
-            && !self.lookup.is_awaiting_store(context.now)
+        let have_hosts_answered = match checks.get_state(context, graph, token, needed_at) {
+            RoundState::Pending => false,
+            RoundState::Complete | RoundState::TimedOut { may_hide_volume: false } => true,
+            RoundState::TimedOut { may_hide_volume: true } => {
+                self.lookup.get_stored_location().is_some_and(|it| it.volume == config.volume)
+                    || now >= self.requested_at + SILENCE_TIMEOUT
+            }
+        };
+        have_hosts_answered && !self.lookup.is_awaiting_store(now)
     }
 
     /// Whether one of `candidates`, which has no majority, owns the name of the serving `config`.
@@ -431,16 +478,25 @@ impl Resolution {
         &mut self,
         context: &mut Context,
         budget: &mut QueryBudget,
+        graph: &BroadcastGraph,
     ) -> Option<OpenError> {
         let now = context.now;
         self.ask_store(context);
         let hosts = context.directory.get_catalog().hosts.clone();
         let store_delay = (STORE_DELAY_PER_HOST * hosts.len() as u32).min(MAX_STORE_DELAY);
-        if now >= self.started_at + HINT_TIMEOUT {
-            context.searches.request_target(self.get_search_target(), now);
+        let has_store_failed = self.lookup.get_store_answer_time().is_none()
+            && (self.lookup.stored.is_some()
+                || self.lookup.store_asked_at.is_some_and(|(at, _)| now >= at + store_delay));
+        // In a large cluster, a search finds a volume without a dial to each host. Only a refusal needs those.
+        let prefers_search = has_store_failed && NameChecks::is_broadcast(context);
+        if prefers_search || now >= self.started_at + HINT_TIMEOUT {
+            context.searches.request_target(self.get_search_target(), true, now);
         }
-        let is_query_due = self.lookup.stored.is_some()
-            || self.lookup.store_asked_at.is_some_and(|(at, _)| now >= at + store_delay);
+        let search_time = graph.estimate_broadcast_time() * 2 + context.get_connection_allowance();
+        let is_query_due = match prefers_search {
+            true => now >= self.hinted_at + search_time,
+            false => has_store_failed || self.lookup.stored.is_some(),
+        };
         if is_query_due && budget.spent_until <= now + MAX_QUERY_BURST {
             let sent_count = hosts.keys().filter(|node| self.ask_host(context, **node)).count();
             budget.spent_until = budget.spent_until.max(now) + QUERY_COST * sent_count as u32;

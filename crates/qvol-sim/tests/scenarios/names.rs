@@ -1,5 +1,7 @@
 //! A handshake opens the volume that serves under its name, whatever else the node holds.
 
+use std::{collections::BTreeSet, time::Duration};
+
 use qvol_core::{
     Call, CallError, CommandAction, DeleteCondition, HostCall, Message, ReplicaAction,
     ReplicaCommand, Reply, VolumeId,
@@ -124,6 +126,87 @@ fn one_replica_of_a_newer_volume_keeps_the_name_from_the_older_in_a_cluster_of_a
         }
         let pinned = cluster.add_pinned_client(D, VOLUME);
         cluster.run_until(from_millis(100), |world| world.is_connected(pinned));
+    }
+}
+
+/// Returns the result of a lookup on D and its duration. The `paused` hosts resume after `pause`.
+fn resolve_beside_paused_hosts(
+    cluster: &mut Cluster,
+    paused: &[usize],
+    pause: Duration,
+) -> (Result<Reply, CallError>, Duration) {
+    paused.iter().for_each(|node| cluster.set_paused(*node, true));
+    let (name, start_time) = (cluster.get_config(VOLUME).name.clone(), cluster.get_time());
+    let lookup = cluster.start_call(D, Call::FindVolume(name.as_str().into()));
+    if !pause.is_zero() {
+        cluster.run_for(pause);
+        paused.iter().for_each(|node| cluster.set_paused(*node, false));
+    }
+    (cluster.wait_for_call(lookup), cluster.get_time() - start_time)
+}
+
+#[test]
+fn a_name_check_waits_for_paused_hosts_that_may_hold_a_newer_volume() {
+    let mut cluster = Cluster::new(WorldOptions { host_count: 8, ..build_options() }, 16 * 4096);
+    cluster.recreate_volume(VOLUME, &[5, 6, 7]);
+    cluster.crash(7);
+    cluster.run_for(from_millis(1000));
+    let (result, _) = resolve_beside_paused_hosts(&mut cluster, &[5, 6], from_millis(1500));
+    assert!(matches!(result, Err(CallError::Refused(_))), "{result:?}");
+}
+
+#[test]
+fn a_name_check_waits_briefly_for_one_paused_host_and_at_most_4_s_for_more() {
+    for (paused, max_millis) in [(&[5][..], 600), (&[5, 6, 7], 4100)] {
+        let options = WorldOptions { host_count: 8, ..build_options() };
+        let mut cluster = Cluster::new(options, 16 * 4096);
+        cluster.wait_for_controller(A);
+        let (result, duration) = resolve_beside_paused_hosts(&mut cluster, paused, Duration::ZERO);
+        assert!(result.is_ok() && duration < from_millis(max_millis), "{result:?}, {duration:?}");
+    }
+}
+
+/// The check starts with the handshake, when neither volume has a running host.
+#[test]
+fn one_check_of_a_starting_host_reaches_the_hosts_that_start_later() {
+    for (host_count, has_rival) in [(8, false), (8, true), (200, false), (200, true)] {
+        let mut cluster = Cluster::new(WorldOptions { host_count, ..build_options() }, 16 * 4096);
+        cluster.wait_for_controller(A);
+        let name = cluster.get_config(VOLUME).name.clone();
+        if has_rival {
+            cluster.recreate_volume(VOLUME, &[5, 6, 7]);
+        }
+        cluster.run_for(from_millis(1000));
+        [A, B, C, 5, 6, 7].into_iter().for_each(|node| cluster.crash(node));
+        // Only an answer to the check may show the newer volume.
+        cluster.intercept(Action::Drop, ANY, &[D], |it| matches!(it, Message::SearchResult(_)));
+        let sent = cluster.intercept(Action::Watch, &[D], ANY, |_| true);
+        cluster.restart(D);
+        let client = cluster.add_client(D, VOLUME);
+        let lookup = cluster.start_call(D, Call::FindVolume(name.as_str().into()));
+        cluster.run_for(from_millis(2500));
+        cluster.start_node(5);
+        cluster.run_for(from_millis(1500));
+        [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
+        let result = cluster.wait_for_call(lookup);
+        assert_eq!(matches!(result, Err(CallError::Refused(_))), has_rival, "{result:?}");
+        if !has_rival {
+            cluster.run_until(from_millis(1000), |world| world.is_connected(client));
+        }
+        let mut tokens = BTreeSet::new();
+        for envelope in cluster.get_matches(sent) {
+            match &envelope.message {
+                Message::CheckNames { token, checks } if !checks.is_empty() => {
+                    tokens.insert(*token);
+                }
+                Message::Broadcasts(batch) => {
+                    let with_checks = batch.iter().filter(|(it, _)| it.checks.is_some());
+                    tokens.extend(with_checks.map(|(it, _)| it.token));
+                }
+                _ => {}
+            }
+        }
+        assert_eq!(tokens.len(), 1, "rounds among {host_count} hosts");
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qvol_core::Message;
+use qvol_core::{Call, Message};
 use qvol_sim::*;
 
 use crate::cluster::*;
@@ -107,6 +107,20 @@ fn hosts_that_all_search_at_once_dial_only_their_neighbors() {
     cluster.run_for(from_millis(12_000));
     let messages = cluster.get_matches(messages);
     assert!(messages.iter().any(|it| matches!(it.message, Message::Broadcasts(_))));
+    let receivers = std::collections::BTreeSet::from_iter(messages.iter().map(|it| it.to));
+    assert!(receivers.len() < 40, "the host has dialed {} others", receivers.len());
+}
+
+#[test]
+fn a_name_that_the_cache_lacks_is_found_without_a_dial_to_each_host() {
+    let mut cluster = build_fleet();
+    let call = cluster.start_call(CLIENT_HOST, Call::SetCatalog(Default::default()));
+    cluster.wait_for_call(call).unwrap();
+    // No host may send its own catalog instead.
+    cluster.intercept(Action::Drop, ANY, &[CLIENT_HOST], |it| matches!(it, Message::Catalog(_)));
+    let messages = cluster.intercept(Action::Watch, &[CLIENT_HOST], ANY, |_| true);
+    cluster.connect(CLIENT_HOST);
+    let messages = cluster.get_matches(messages);
     let receivers = std::collections::BTreeSet::from_iter(messages.iter().map(|it| it.to));
     assert!(receivers.len() < 40, "the host has dialed {} others", receivers.len());
 }

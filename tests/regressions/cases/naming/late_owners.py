@@ -26,15 +26,27 @@ def newer_hosts_resume():
     check_promise(new_client.read_label(0) == "new", "the newer volume's connection")
 
 
-@register_case()
-def handshake_beside_paused_hosts():
-    """They resume after 3 s. The handshake may wait or be refused."""
+def check_handshake_beside_pause(pause_seconds):
+    """The handshake may wait or be refused."""
     cluster, _, _ = create_namesakes()
     cluster.start_nodes(*NEW_HOSTS)
     cluster.run_cli("dev store stall")
     cluster.signal_nodes(signal.SIGSTOP, *NEW_HOSTS)
     cluster.start_nodes(*OLD_HOSTS)
-    threading.Timer(3, cluster.signal_nodes, (signal.SIGCONT, *NEW_HOSTS)).start()
+    if pause_seconds:
+        arguments = (signal.SIGCONT, *NEW_HOSTS)
+        threading.Timer(pause_seconds, cluster.signal_nodes, arguments).start()
     with contextlib.suppress(HandshakeRefused):
         label = cluster.connect_client("node2").read_label(0)
         check_promise(label == "new", f"the plain name has {label=}")
+
+
+@register_case()
+def handshake_beside_paused_hosts():
+    check_handshake_beside_pause(3)
+
+
+@register_case()
+def handshake_beside_long_paused_hosts():
+    """They do not resume."""
+    check_handshake_beside_pause(None)

@@ -535,7 +535,7 @@ impl Session {
             if let Some(hint) = listed.filter(|hint| hint.volume == self.config.volume) {
                 context.routes.add_hint(hint, context.now);
             }
-            context.locate_volume(self.config.volume);
+            context.locate_awaited_volume(self.config.volume);
             if context.directory.get_catalog().abandoned_volumes.contains_key(&self.config.volume) {
                 self.handle_abandonment(context);
             }

@@ -1,12 +1,11 @@
 //! Carries administrative calls to their target, and answers those addressed to this host.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{Gateway, host_status::join_pages, lookup::Waiter, shard_calls::Caller};
 use crate::{
     Call, CallError, CallResult, Copies, Endpoint, Epoch, Event, HostCall, HostStatus, ImageCall,
-    Message, ReplicaStatus, Reply, Slot, StatusScope, StoredName, VolumeId, compute_name_hash,
-    timing::RETRANSMIT_INTERVAL,
+    Message, Reply, Slot, StatusScope, StoredName, VolumeId, timing::RETRANSMIT_INTERVAL,
 };
 
 const MAX_CALL_COUNT: usize = 1 << 15;
@@ -246,12 +245,9 @@ impl Gateway {
     /// Returns `None` while a disk is opening, because the caller acts on what the list lacks. After the
     /// start, a disk that stays closed counts as a silent host does, and the other disks answer.
     fn find_replicas(&self, name_hashes: &[u32]) -> Option<Reply> {
-        let replicas = self.shards.list_statuses(&self.context);
-        let replicas = replicas.map(|ReplicaStatus { config, volume, .. }| {
-            let name_hash = config.map(|config| compute_name_hash(&config.name));
-            (name_hash.unwrap_or(volume.get_name_hash()), volume)
+        let matches = BTreeSet::from_iter(name_hashes).into_iter().flat_map(|name_hash| {
+            self.shards.find_by_name_hash(*name_hash).map(|replica| (*name_hash, replica.volume))
         });
-        let matches = replicas.filter(|(name_hash, _)| name_hashes.contains(name_hash));
         let has_started = self.context.now > crate::timing::STARTUP_GRACE
             && self.shards.list_disks().next().is_some();
         match self.shards.are_all_open() {
@@ -262,11 +258,10 @@ impl Gateway {
 
     /// Returns `None` if the host's only copy may be on a disk that is opening or hung.
     fn list_copies(&self, volume: VolumeId) -> Option<Reply> {
-        let replicas = self.shards.list_statuses(&self.context);
+        let replicas = self.shards.find_statuses(&self.context, volume);
         let states = self.shards.list_states(&self.context);
-        let (replicas, hung): (Vec<_>, Vec<_>) = replicas
-            .filter(|replica| replica.volume == volume)
-            .partition(|replica| replica.is_running(&states));
+        let (replicas, hung): (Vec<_>, Vec<_>) =
+            replicas.partition(|replica| replica.is_running(&states));
         let cached_config = self.context.routes.get_newest_config(volume).cloned();
         let location = self.get_location(volume);
         ((self.shards.are_all_open() && hung.is_empty()) || !replicas.is_empty())

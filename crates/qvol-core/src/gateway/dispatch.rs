@@ -4,7 +4,7 @@ use super::Gateway;
 use crate::{
     ControllerMessage, Endpoint, FrontendMessage, HostCall, Location, Member, Message, NameQuery,
     NodeId, Part, ReplicaAddress, ReplicaReply, SessionAddress, Slot, VolumeCall, VolumeId,
-    gateway::controller::Controller, gateway::shard_calls::Caller,
+    compute_name_hash, gateway::controller::Controller, gateway::shard_calls::Caller,
 };
 
 impl Gateway {
@@ -74,6 +74,7 @@ impl Gateway {
                 self.deferred_elections.record_query(from, volume, context.now);
                 self.send_to_holders(volume, &message);
                 self.send_location(from, volume);
+                self.prioritize_election(volume);
                 if let Some(candidate) =
                     self.candidates.get_mut(&volume).filter(|_| from != self.context.id)
                 {
@@ -180,16 +181,18 @@ impl Gateway {
             .candidates
             .get_mut(&volume)
             .filter(|candidate| candidate.get_epoch() == address.epoch)
-            && let Some(takeover) = candidate.handle_reply(
-                context,
-                Endpoint::shard(from, slot),
-                address,
-                reply,
-                self.witnesses.get(from),
-            )
         {
-            self.candidates.remove(&volume);
-            self.controllers.insert(volume, Controller::new(context, takeover));
+            let (shard, witnessed) = (Endpoint::shard(from, slot), self.witnesses.get(from));
+            let takeover = candidate.handle_reply(context, shard, address, reply, witnessed);
+            if candidate.get_epoch() != address.epoch {
+                self.elections.record_start(volume, context.now);
+            }
+            if let Some(takeover) = takeover {
+                self.candidates.remove(&volume);
+                self.active_controllers.insert(volume);
+                self.controller_names.insert((compute_name_hash(&takeover.config.name), volume));
+                self.controllers.insert(volume, Controller::new(context, takeover));
+            }
         }
     }
 
@@ -277,7 +280,7 @@ impl Gateway {
 
     /// Sends `message` to each local shard with a replica of `volume`.
     pub(super) fn send_to_holders(&mut self, volume: VolumeId, message: &Message) {
-        for slot in self.shards.find_slots(|summary| summary.status.volume == volume) {
+        for slot in self.shards.find_slots(volume, |_| true) {
             self.context.send(Endpoint::shard(self.context.id, slot), message.clone());
         }
     }

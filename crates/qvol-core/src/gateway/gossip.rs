@@ -78,10 +78,9 @@ impl Gateway {
         let context = &mut self.context;
         let members =
             self.controllers.values().flat_map(|controller| controller.get_config().get_members());
-        let mut peers: BTreeSet<NodeId> = members
-            .map(|member| member.node)
-            .chain(self.shards.get_configs().flat_map(|config| config.list_nodes()))
-            .collect();
+        // `collect` would sort one item for each member, although they share a few hosts.
+        let mut peers = BTreeSet::new();
+        peers.extend(members.map(|member| member.node).chain(self.shards.list_nodes()));
         // A removed host is not down, and so no part of a mass outage.
         peers.retain(|node| {
             *node != context.id && !context.directory.get_catalog().is_removed(*node)

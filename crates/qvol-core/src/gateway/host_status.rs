@@ -87,10 +87,12 @@ impl Gateway {
             volumes: (self.list_volume_statuses(first_volume, |name| scope.includes(name)))
                 .take(MAX_PAGE_CONFIG_COUNT + 1)
                 .collect(),
-            replicas: (self.shards.list_statuses(context))
-                .filter(|replica| replica.volume >= first_volume)
-                .filter(|replica| scope.includes(replica.config.as_ref().map_or("", |it| &it.name)))
-                .collect(),
+            replicas: self.shards.list_statuses(
+                context,
+                first_volume,
+                scope,
+                MAX_PAGE_CONFIG_COUNT + 1,
+            ),
             attachments: (self.frontend.list_statuses(context).into_iter())
                 .filter(|attachment| {
                     attachment.volume >= first_volume && scope.includes(&attachment.name)

@@ -62,7 +62,7 @@ impl Gateway {
         // A candidacy outlives its timeout while an election is due here, and keeps that election from starting.
         let controlled =
             self.controllers.get(&claimed.volume).map(|controller| controller.get_config());
-        let held = self.shards.get_configs().filter(|config| config.volume == claimed.volume);
+        let held = self.shards.find_configs(claimed.volume);
         if let Some(config) = held.chain(controlled).max_by_key(|config| config.version) {
             return Some(config.clone());
         }

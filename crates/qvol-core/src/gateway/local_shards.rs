@@ -6,10 +6,11 @@ use std::{
     time::Duration,
 };
 
+use super::replica_index::ReplicaIndex;
 use crate::{
     DiskHeartbeat, DiskInfo, DiskMode, DiskStatus, Epoch, Incarnation, Location, MarkerState,
-    NodeId, ReplicaCondition, ReplicaId, ReplicaStatus, ResyncOverride, ShardState, ShardUpdate,
-    Slot, StatusScope, TombstoneCounts, VolumeConfig, VolumeId,
+    NodeId, ReplicaId, ReplicaStatus, ResyncOverride, ShardState, ShardUpdate, Slot, StatusScope,
+    TombstoneCounts, VolumeConfig, VolumeId,
     context::Context,
     protocol::updates::{DiskSummary, ReplicaSummary, TombstoneSummary},
 };
@@ -24,7 +25,7 @@ struct ShardView {
     updated_at: Duration,
     shard_time: Duration,
     disk: DiskSummary,
-    replicas: BTreeMap<ReplicaId, ReplicaSummary>,
+    replicas: ReplicaIndex,
     tombstones: BTreeMap<VolumeId, Arc<VolumeConfig>>,
     /// Those of `tombstones` that wait for the store.
     unrecorded_deletions: BTreeSet<VolumeId>,
@@ -33,11 +34,6 @@ struct ShardView {
 }
 
 impl ShardView {
-    fn sum_provisioned_bytes(&self) -> u64 {
-        let configs = self.list_summaries().filter_map(|it| it.status.config.as_ref());
-        configs.map(|config| config.size_bytes).fold(0, u64::saturating_add)
-    }
-
     /// A shard that hangs cannot publish that its leases have expired.
     fn is_running(&self, context: &Context) -> bool {
         context.get_elapsed(self.updated_at) < context.settings.failure_timeout
@@ -56,7 +52,7 @@ impl ShardView {
     }
 
     fn list_summaries(&self) -> impl Iterator<Item = &ReplicaSummary> {
-        self.replicas.values()
+        self.replicas.list_all()
     }
 
     fn apply_tombstones(&mut self, update: &ShardUpdate) {
@@ -74,16 +70,9 @@ impl ShardView {
         }
     }
 
-    /// Returns whether an election has become due.
-    fn apply_summary(&mut self, mut summary: ReplicaSummary) -> bool {
-        let mut was_election_due = false;
-        if let Some(old) = self.replicas.remove(&summary.status.replica) {
-            summary.status.config = summary.status.config.or(old.status.config);
-            was_election_due = old.is_election_due && old.status.volume == summary.status.volume;
-        }
-        let is_newly_due = summary.is_election_due && !was_election_due;
-        self.replicas.insert(summary.status.replica, summary);
-        is_newly_due
+    fn build_status(&self, context: &Context, summary: &ReplicaSummary) -> ReplicaStatus {
+        let controller_absence = self.get_controller_absence(context, summary);
+        ReplicaStatus { controller_absence, ..summary.status.clone() }
     }
 }
 
@@ -93,7 +82,9 @@ pub(super) struct LocalShards {
     by_slot: BTreeMap<Slot, Option<ShardView>>,
     /// Each replaces its entry of `by_slot` with the last page of the whole state.
     partial_views: BTreeMap<Slot, ShardView>,
-    has_new_election: bool,
+    new_elections: Vec<VolumeId>,
+    /// The first of the orphans whose turn it is, and since when.
+    pub orphan_cursor: (VolumeId, Duration),
     /// A disk without an entry is active.
     pub infos: BTreeMap<Slot, DiskInfo>,
     /// The newest that a shard has published, or that a call has set.
@@ -106,7 +97,8 @@ impl LocalShards {
         Self {
             by_slot,
             partial_views: BTreeMap::new(),
-            has_new_election: false,
+            new_elections: Vec::new(),
+            orphan_cursor: Default::default(),
             infos: BTreeMap::new(),
             resync_override: ResyncOverride::default(),
         }
@@ -126,9 +118,6 @@ impl LocalShards {
     ) -> bool {
         let Some(entry) = self.by_slot.get_mut(&slot) else { return false };
         if update.starts_whole_state {
-            let mut replicas = entry.as_ref().map(|old| old.replicas.clone()).unwrap_or_default();
-            let ids = BTreeSet::from_iter(update.replicas.iter().map(|it| it.status.replica));
-            replicas.retain(|id, _| ids.contains(id));
             self.partial_views.insert(
                 slot,
                 ShardView {
@@ -137,7 +126,7 @@ impl LocalShards {
                     updated_at: context.now,
                     shard_time: update.now,
                     disk: update.disk.clone(),
-                    replicas,
+                    replicas: ReplicaIndex::default(),
                     tombstones: BTreeMap::new(),
                     unrecorded_deletions: BTreeSet::new(),
                     tombstone_counts: update.tombstone_counts,
@@ -157,10 +146,12 @@ impl LocalShards {
             self.resync_override = view.disk.resync_override;
         }
         for id in &update.deleted_replicas {
-            view.replicas.remove(id);
+            view.replicas.remove(*id);
         }
         for summary in &update.replicas {
-            self.has_new_election |= view.apply_summary(summary.clone());
+            if view.replicas.insert(summary.clone()) {
+                self.new_elections.push(summary.status.volume);
+            }
         }
         view.apply_tombstones(update);
         view.checked_witnesses.extend(&update.checked_witnesses);
@@ -172,9 +163,9 @@ impl LocalShards {
         true
     }
 
-    /// Returns whether an election has become due since the last call.
-    pub fn take_new_election(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_election)
+    /// Returns the volumes whose election has become due since the last call.
+    pub fn take_new_elections(&mut self) -> Vec<VolumeId> {
+        std::mem::take(&mut self.new_elections)
     }
 
     fn list_views(&self) -> impl Iterator<Item = (Slot, &ShardView)> {
@@ -239,10 +230,8 @@ impl LocalShards {
     }
 
     pub fn list_image_holders(&self) -> BTreeSet<(crate::ImageId, NodeId)> {
-        let summaries = self.list_views().flat_map(|(_, view)| view.list_summaries());
-        let configs = summaries.filter_map(|it| it.status.config.as_ref());
-        let clones = configs.filter_map(|it| Some((it.image.as_ref()?.get_id(), &it.voters)));
-        clones.flat_map(|(id, voters)| voters.iter().map(move |it| (id, it.node))).collect()
+        let holders = self.list_views().flat_map(|(_, view)| view.replicas.list_image_holders());
+        holders.collect()
     }
 
     /// Returns the disks that admit a replica if it fits, each with its space, provisioned bytes and replica count.
@@ -255,7 +244,12 @@ impl LocalShards {
             .filter(|(slot, _)| states[slot] == ShardState::Running && self.is_active(*slot));
         usable
             .map(|(slot, view)| {
-                (slot, view.disk.space, view.sum_provisioned_bytes(), view.replicas.len())
+                (
+                    slot,
+                    view.disk.space,
+                    view.replicas.get_totals().get_provisioned_bytes(),
+                    view.replicas.len(),
+                )
             })
             .collect()
     }
@@ -267,7 +261,8 @@ impl LocalShards {
                 return (*slot, DiskStatus { info, ..DiskStatus::default() });
             };
             let DiskSummary { space, boot_number, marker, is_pinned, .. } = view.disk;
-            let list_replicas = || view.list_summaries().map(|summary| &summary.status);
+            let totals = view.replicas.get_totals();
+            let image_bytes: u64 = view.disk.images.iter().map(|it| it.allocated_bytes).sum();
             let status = DiskStatus {
                 info,
                 space,
@@ -275,14 +270,10 @@ impl LocalShards {
                 marker,
                 is_pinned,
                 images: view.disk.images.clone(),
-                replica_count: list_replicas().filter(|it| it.config.is_some()).count(),
-                provisioned_bytes: view.sum_provisioned_bytes(),
-                allocated_bytes: (list_replicas().map(|it| it.allocated_bytes))
-                    .chain(view.disk.images.iter().map(|it| it.allocated_bytes))
-                    .sum(),
-                copied_replica_count: list_replicas()
-                    .filter(|it| it.condition == ReplicaCondition::Copied)
-                    .count(),
+                replica_count: totals.active_count,
+                provisioned_bytes: totals.get_provisioned_bytes(),
+                allocated_bytes: totals.allocated_bytes + image_bytes,
+                copied_replica_count: totals.copied_count,
             };
             (*slot, status)
         };
@@ -301,19 +292,52 @@ impl LocalShards {
         self.list_views().map(to_heartbeat).collect()
     }
 
-    /// Returns the slot of each replica that satisfies `predicate`.
-    pub fn find_slots(&self, predicate: impl Fn(&ReplicaSummary) -> bool) -> BTreeSet<Slot> {
-        let views = self.list_views().filter(|(_, view)| view.list_summaries().any(&predicate));
+    /// Returns the slot of each replica of `volume` that satisfies `predicate`.
+    pub fn find_slots(
+        &self,
+        volume: VolumeId,
+        predicate: impl Fn(&ReplicaSummary) -> bool,
+    ) -> BTreeSet<Slot> {
+        let views = self.list_views();
+        let views = views.filter(|(_, view)| view.replicas.find_by_volume(volume).any(&predicate));
         views.map(|(slot, _)| slot).collect()
+    }
+
+    pub fn find_replica_slots(&self, id: ReplicaId) -> BTreeSet<Slot> {
+        let views = self.list_views().filter(|(_, view)| view.replicas.contains(id));
+        views.map(|(slot, _)| slot).collect()
+    }
+
+    fn find_summaries(&self, volume: VolumeId) -> impl Iterator<Item = &ReplicaSummary> {
+        self.list_views().flat_map(move |(_, view)| view.replicas.find_by_volume(volume))
+    }
+
+    pub fn has_replica(&self, volume: VolumeId) -> bool {
+        self.find_summaries(volume).next().is_some()
+    }
+
+    /// Whether a replica of `volume` has a controller.
+    pub fn is_served(&self, volume: VolumeId) -> bool {
+        self.find_summaries(volume).any(|summary| summary.lease_expiry.is_none())
     }
 
     pub fn get_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
         self.list_summaries().filter_map(|summary| summary.status.config.as_ref())
     }
 
-    /// Returns the volume of each replica that has a controller.
-    pub fn list_served_volumes(&self) -> impl Iterator<Item = VolumeId> {
-        self.list_summaries().filter(|it| it.lease_expiry.is_none()).map(|it| it.status.volume)
+    pub fn find_configs(&self, volume: VolumeId) -> impl Iterator<Item = &Arc<VolumeConfig>> {
+        self.find_summaries(volume).filter_map(|summary| summary.status.config.as_ref())
+    }
+
+    /// Returns the replicas whose name has `name_hash`. A pending one has only its volume's id.
+    pub fn find_by_name_hash(&self, name_hash: u32) -> impl Iterator<Item = &ReplicaStatus> {
+        let views = self.list_views();
+        views.flat_map(move |(_, it)| it.replicas.find_by_name_hash(name_hash)).map(|it| &it.status)
+    }
+
+    /// Returns the members and the controllers of the replicas' configs, each once for a disk.
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.list_views().flat_map(|(_, view)| view.replicas.list_nodes())
     }
 
     /// Returns what this host's replicas and tombstones say about `volume`.
@@ -328,7 +352,7 @@ impl LocalShards {
                 is_committed: true,
                 has_controller: false,
             });
-            let summaries = view.list_summaries().filter(move |it| it.status.volume == volume);
+            let summaries = view.replicas.find_by_volume(volume);
             let replicas = summaries.filter_map(|summary| {
                 Some(Location {
                     config: summary.status.config.clone()?,
@@ -349,14 +373,22 @@ impl LocalShards {
         orphans.filter_map(|summary| summary.status.config.clone()).collect()
     }
 
-    /// Returns the config of each volume that this gateway should try to take over, and the epoch of
+    /// Returns the first volume from `first_volume` on whose election is due.
+    pub fn find_due_volume(&self, first_volume: VolumeId) -> Option<VolumeId> {
+        self.list_views().filter_map(|(_, it)| it.replicas.find_due_volume(first_volume)).min()
+    }
+
+    /// Returns each config from which this gateway should try to take `volume` over, and the epoch of
     /// an earlier gateway of this host if that was the controller.
-    pub fn list_due_elections(&self, context: &Context) -> Vec<(Arc<VolumeConfig>, Option<Epoch>)> {
+    pub fn find_due_elections(
+        &self,
+        context: &Context,
+        volume: VolumeId,
+    ) -> Vec<(Arc<VolumeConfig>, Option<Epoch>)> {
         // A removed replica's config would keep the candidate from asking its successor here.
         let is_superseded = |config: &VolumeConfig| {
-            self.list_summaries().any(|ReplicaSummary { status, is_intact, .. }| {
+            self.find_summaries(volume).any(|ReplicaSummary { status, is_intact, .. }| {
                 *is_intact
-                    && status.volume == config.volume
                     && status.config.as_ref().is_some_and(|other| {
                         other.version > config.version
                             && other.get_retained(status.replica).is_none()
@@ -369,17 +401,36 @@ impl LocalShards {
             let config = status.config.as_ref().filter(|config| !is_superseded(config))?;
             Some((config.clone(), is_own.then_some(promised)))
         };
-        let summaries = self.list_running_views(context).flat_map(|(_, it)| it.list_summaries());
+        let views = self.list_running_views(context);
+        let summaries = views.flat_map(|(_, view)| view.replicas.find_by_volume(volume));
         summaries.filter(|summary| summary.is_election_due).filter_map(to_election).collect()
     }
 
-    pub fn list_statuses(&self, context: &Context) -> impl Iterator<Item = ReplicaStatus> {
-        self.list_views().flat_map(|(_, view)| {
-            view.list_summaries().map(|summary| ReplicaStatus {
-                controller_absence: view.get_controller_absence(context, summary),
-                ..summary.status.clone()
-            })
+    pub fn find_statuses(
+        &self,
+        context: &Context,
+        volume: VolumeId,
+    ) -> impl Iterator<Item = ReplicaStatus> {
+        self.list_views().flat_map(move |(_, view)| {
+            view.replicas.find_by_volume(volume).map(|it| view.build_status(context, it))
         })
+    }
+
+    /// Returns each disk's first `max_count` replicas of `scope` from `first_volume` on.
+    pub fn list_statuses(
+        &self,
+        context: &Context,
+        first_volume: VolumeId,
+        scope: &StatusScope,
+        max_count: usize,
+    ) -> Vec<ReplicaStatus> {
+        let statuses = self.list_views().flat_map(|(_, view)| {
+            (view.replicas.list_from(first_volume))
+                .filter(|it| scope.includes(it.status.config.as_ref().map_or("", |it| &it.name)))
+                .take(max_count)
+                .map(|summary| view.build_status(context, summary))
+        });
+        statuses.collect()
     }
 
     pub fn count_tombstones(&self) -> TombstoneCounts {

@@ -8,6 +8,7 @@ pub(crate) mod controller;
 mod creators;
 mod disk_changes;
 mod dispatch;
+mod elections;
 pub(crate) mod frontend;
 mod frontend_statuses;
 mod gossip;
@@ -23,6 +24,7 @@ mod overload;
 mod path_faults;
 mod publications;
 pub(crate) mod rendezvous;
+mod replica_index;
 mod resolution;
 mod restart;
 mod shard_calls;
@@ -138,9 +140,14 @@ pub struct Gateway {
     witnesses: Witnesses,
     controllers: BTreeMap<VolumeId, Controller>,
     dirty_controllers: BTreeSet<VolumeId>,
+    /// Includes each controller that is not idle.
+    active_controllers: BTreeSet<VolumeId>,
+    /// Includes each controller, with the hash of its volume's name.
+    controller_names: BTreeSet<(u32, VolumeId)>,
     may_run_controllers: bool,
     published_statuses: PublishedStatuses,
     candidates: BTreeMap<VolumeId, Candidate>,
+    elections: elections::Elections,
     deferred_elections: startup_elections::DeferredElections,
     lookups: Lookups,
     name_checks: NameChecks,
@@ -190,9 +197,12 @@ impl Gateway {
             witnesses: Witnesses::default(),
             controllers: BTreeMap::new(),
             dirty_controllers: BTreeSet::new(),
+            active_controllers: BTreeSet::new(),
+            controller_names: BTreeSet::new(),
             may_run_controllers: preferred_controller == Some(id),
             published_statuses: PublishedStatuses::default(),
             candidates: BTreeMap::new(),
+            elections: Default::default(),
             deferred_elections: Default::default(),
             lookups: Lookups::default(),
             name_checks: NameChecks::default(),
@@ -257,9 +267,7 @@ impl Gateway {
     }
 
     fn flush_roles(&mut self) {
-        if self.shards.take_new_election() {
-            self.run_elections();
-        }
+        self.start_new_elections();
         while self.advance_lookups() {
             self.advance_name_checks();
         }
@@ -267,6 +275,7 @@ impl Gateway {
         while let Some(volume) = self.dirty_controllers.pop_first() {
             if let Some(controller) = self.controllers.get_mut(&volume) {
                 controller.flush(&mut self.context);
+                self.active_controllers.extend((!controller.is_idle()).then_some(volume));
                 if controller.is_finished(&self.context) {
                     self.controllers.remove(&volume);
                 } else if !self.is_host() {
@@ -315,9 +324,7 @@ impl Gateway {
             self.introduce_host(peer.node);
             self.broadcast_graph.record_link_change(peer.node, true, self.context.now);
         }
-        for controller in self.controllers.values_mut() {
-            controller.handle_link_change(&mut self.context, peer.node, channel, true);
-        }
+        self.notify_controllers(peer.node, channel, true);
     }
 
     /// A connection to `peer` broke or was refused. Only a hint that speeds up retries.
@@ -331,8 +338,14 @@ impl Gateway {
             (Channel::Data, Part::Gateway) => return self.frontend.handle_link_change(peer.node),
             _ => {}
         }
-        for controller in self.controllers.values_mut() {
-            controller.handle_link_change(&mut self.context, peer.node, channel, false);
+        self.notify_controllers(peer.node, channel, false);
+    }
+
+    fn notify_controllers(&mut self, node: NodeId, channel: Channel, is_up: bool) {
+        for (volume, controller) in &mut self.controllers {
+            let was_idle = controller.is_idle();
+            controller.handle_link_change(&mut self.context, node, channel, is_up);
+            self.active_controllers.extend((was_idle && !controller.is_idle()).then_some(*volume));
         }
     }
 

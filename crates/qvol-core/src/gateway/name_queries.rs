@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::Gateway;
-use crate::{Event, Message, NameAnswer, NameQuery, NodeId, Reply, StoredName, VolumeConfig};
+use crate::{
+    Event, Message, NameAnswer, NameQuery, NodeId, Reply, StoredName, VolumeConfig, VolumeId,
+    compute_name_hash,
+};
 
 /// Further queries are dropped, and their senders repeat them.
 const MAX_QUEUED_QUERY_COUNT: usize = 256;
@@ -25,9 +28,24 @@ impl Gateway {
         controlled.chain(self.shards.get_configs())
     }
 
+    /// Returns the configs of this node's controllers and replicas whose name has `name_hash`.
+    pub(super) fn find_configs_by_hash(
+        &self,
+        name_hash: u32,
+    ) -> impl Iterator<Item = &Arc<VolumeConfig>> {
+        let keys = (name_hash, VolumeId(0))..=(name_hash, VolumeId(u64::MAX));
+        let controllers =
+            self.controller_names.range(keys).filter_map(|(_, it)| self.controllers.get(it));
+        let held = self.shards.find_by_name_hash(name_hash).filter_map(|it| it.config.as_ref());
+        controllers.map(|controller| controller.get_config()).chain(held)
+    }
+
+    pub(super) fn find_own_configs(&self, name: &str) -> impl Iterator<Item = &Arc<VolumeConfig>> {
+        self.find_configs_by_hash(compute_name_hash(name)).filter(move |config| config.name == name)
+    }
+
     pub(super) fn answer_name_query(&mut self, from: NodeId, name: String, token: u64) {
-        let configs = self.list_own_configs().filter(|config| config.name == name);
-        let volumes = BTreeSet::from_iter(configs.map(|config| config.volume));
+        let volumes = BTreeSet::from_iter(self.find_own_configs(&name).map(|it| it.volume));
         // The asker would take this host's word that the name is unknown.
         if volumes.is_empty() && !self.shards.are_all_open() {
             return;

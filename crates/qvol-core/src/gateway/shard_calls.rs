@@ -15,6 +15,8 @@ use crate::{
 const MAX_CALL_COUNT: usize = 1 << 15;
 /// Bounds the work of choosing a disk.
 const MAX_COUNTED_CALL_COUNT: usize = 256;
+/// More than a shard takes for a call. All repeated calls together come no faster than this.
+const CALL_TIME: Duration = Duration::from_millis(1);
 /// A caller that has not repeated its call for this many intervals has given up.
 const MAX_MISSED_RETRANSMISSION_COUNT: u32 = 20;
 
@@ -49,7 +51,9 @@ impl Caller {
 struct ForwardedCall {
     caller: Caller,
     unanswered: BTreeSet<Slot>,
+    /// When the caller last sent it, and when the shards are next sent it.
     repeated_at: Duration,
+    forward_at: Duration,
 }
 
 /// A call for a silent shard gets no answer, because the shard may still run it.
@@ -80,12 +84,19 @@ impl ShardCalls {
             };
             let token = context.allocate_token();
             self.tokens.insert(caller, token);
-            let repeated_at = context.now;
-            self.by_token.insert(token, ForwardedCall { caller, unanswered, repeated_at });
+            let (repeated_at, forward_at) = (context.now, context.now);
+            self.by_token
+                .insert(token, ForwardedCall { caller, unanswered, repeated_at, forward_at });
         }
         let token = self.tokens[&caller];
         let Some(forwarded) = self.by_token.get_mut(&token) else { return };
         forwarded.repeated_at = context.now;
+        if context.now < forwarded.forward_at {
+            return;
+        }
+        // A mailbox loses a call only if it is full. Otherwise the call waits there, behind the others.
+        let queue_time = CALL_TIME * self.tokens.len() as u32;
+        forwarded.forward_at = context.now + RETRANSMIT_INTERVAL / 2 + queue_time;
         for slot in &forwarded.unanswered {
             let message = Message::CallHost { token, call: call.clone() };
             context.send(Endpoint::shard(context.id, *slot), message);
@@ -135,8 +146,7 @@ fn choose_slots(
     if shards.list_slots().next().is_none() {
         return refuse("has no disk");
     }
-    let find_pending =
-        |volume| shards.find_slots(|it| it.status.volume == volume && it.status.config.is_none());
+    let find_pending = |volume| shards.find_slots(volume, |it| it.status.config.is_none());
     let slots = match call {
         HostCall::CreateReplica { volume, required_bytes, is_learner, image } => {
             let is_allowed = |slot| shards.is_active(slot) && filter.allows_slot(slot);
@@ -186,12 +196,8 @@ fn choose_slots(
         }
         HostCall::DiscardPendingReplica(volume) => find_pending(*volume),
         HostCall::ConfirmRecordedDeletions(volumes) => shards.find_unrecorded_slots(volumes),
-        HostCall::StartScrub(volume) => {
-            shards.find_slots(|it| it.status.volume == *volume && it.is_intact)
-        }
-        HostCall::CommandReplica(command) => {
-            shards.find_slots(|it| it.status.replica == command.expected.replica)
-        }
+        HostCall::StartScrub(volume) => shards.find_slots(*volume, |it| it.is_intact),
+        HostCall::CommandReplica(command) => shards.find_replica_slots(command.expected.replica),
         HostCall::DeclareCopyExact { .. } if shards.list_slots().count() > 1 => {
             return refuse("has several disks; name the slot of the exact one");
         }

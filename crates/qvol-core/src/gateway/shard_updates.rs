@@ -8,6 +8,11 @@ use crate::{
     WitnessedStamp, timing::ORPHAN_DELAY,
 };
 
+/// Further orphans take turns. Each query is broadcast in the end, and hurries the volume's election.
+const MAX_ORPHAN_COUNT: usize = 256;
+/// Long enough for a search to follow the first query.
+const ORPHAN_TURN: Duration = Duration::from_secs(3);
+
 impl Gateway {
     pub(super) fn handle_shard_update(&mut self, slot: Slot, update: ShardUpdate) {
         let context = &mut self.context;
@@ -73,7 +78,16 @@ impl Gateway {
 
     /// Asks for the location of each local replica that has no controller, which may retire it.
     pub(super) fn locate_orphans(&mut self) {
-        for config in self.shards.list_orphans(&self.context, ORPHAN_DELAY) {
+        let mut orphans = self.shards.list_orphans(&self.context, ORPHAN_DELAY);
+        let (first_volume, moved_at) = &mut self.shards.orphan_cursor;
+        if orphans.len() > MAX_ORPHAN_COUNT {
+            orphans.sort_unstable_by_key(|config| config.volume.0.wrapping_sub(first_volume.0));
+            if self.context.get_elapsed(*moved_at) >= ORPHAN_TURN {
+                orphans.rotate_left(MAX_ORPHAN_COUNT);
+                (*first_volume, *moved_at) = (orphans[0].volume, self.context.now);
+            }
+        }
+        for config in orphans.into_iter().take(MAX_ORPHAN_COUNT) {
             let (context, volume) = (&mut self.context, config.volume);
             // The shard has missed the deletion, about which this gateway asks nobody again.
             let route = context.routes.get(volume).filter(|route| route.is_deleted);

@@ -126,9 +126,13 @@ impl Gateway {
         first_volume: VolumeId,
         is_selected: impl Fn(&str) -> bool,
     ) -> impl Iterator<Item = VolumeStatus> {
-        let published = self.published_statuses.0.range(first_volume..).map(|(volume, _)| volume);
-        let own = self.controllers.range(first_volume..).map(|(volume, _)| volume);
-        BTreeSet::from_iter(published.chain(own)).into_iter().filter_map(move |volume| {
+        let find_volume = |first: VolumeId| {
+            let published = self.published_statuses.0.range(first..).map(|(volume, _)| volume);
+            let own = self.controllers.range(first..).map(|(volume, _)| volume);
+            published.take(1).chain(own.take(1)).min()
+        };
+        let find_next = move |last: &&VolumeId| find_volume(VolumeId(last.0.checked_add(1)?));
+        std::iter::successors(find_volume(first_volume), find_next).filter_map(move |volume| {
             if let Some(controller) = self.controllers.get(volume) {
                 let is_selected = is_selected(&controller.get_config().name);
                 return is_selected.then(|| controller.build_status(&self.context))?;

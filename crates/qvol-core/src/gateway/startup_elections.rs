@@ -64,9 +64,7 @@ impl Gateway {
                     < context.settings.failure_timeout
             }
         });
-        if !deferrals.is_empty() {
-            self.shards.list_served_volumes().for_each(|volume| _ = deferrals.remove(&volume));
-        }
+        deferrals.retain(|volume, _| !self.shards.is_served(*volume));
     }
 
     /// Stands for election if this host ran the volume's last controller, which has resigned or ended with its process.

@@ -29,7 +29,8 @@ impl Gateway {
 
     /// Returns the volume's tenant as this node knows it. The sender may have forged `claimed`.
     fn find_tenant(&self, claimed: &VolumeConfig) -> Option<TenantId> {
-        let held = self.list_own_configs().find(|config| config.volume == claimed.volume);
+        let controlled = self.controllers.get(&claimed.volume).map(|it| it.get_config());
+        let held = controlled.or_else(|| self.shards.find_configs(claimed.volume).next());
         held.and_then(|config| config.tenant).or_else(|| {
             let mut locations = self.get_catalog().list_locations(&claimed.name);
             locations.find(|location| location.volume == claimed.volume)?.tenant

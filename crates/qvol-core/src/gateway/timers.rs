@@ -1,23 +1,21 @@
-//! The gateway's tick and deadlines, and the elections that it starts.
+//! The gateway's tick and deadlines.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
+use std::{ops::RangeInclusive, time::Duration};
 
 use super::{
     Gateway,
+    controller::Controller,
     gossip::{HEARTBEAT_ROUNDS, is_turn_of},
     invitations::Pauses,
     overload::OverloadDetector,
 };
 use crate::{
-    Epoch, Message, VolumeConfig, VolumeId,
+    Message, VolumeId,
     context::Timer,
     flow::SchedulingDelay,
-    gateway::candidate::Candidate,
     timing::{IDLE_LEASE_ROUNDS, LEASE_INTERVAL, SLOW_TICK, get_tick_interval},
 };
 
-/// Invitations come from frontends, so their number needs a bound.
-const MAX_CANDIDATE_COUNT: usize = 1 << 16;
 const STARVED_SCHEDULING_DELAY: Duration = Duration::from_millis(50);
 /// From this scheduling delay on, volumes in use get a lease in every round even on an overloaded host.
 /// Only those leases show a member how late this host is, and so lengthen its failure timeout.
@@ -61,16 +59,11 @@ impl Gateway {
             self.context.commit_times.clear();
         }
         let context = &mut self.context;
-        self.candidates.values_mut().for_each(|candidate| candidate.retransmit(context));
         context
             .buffering_volumes
             .retain(|volume| self.controllers.get(volume).is_some_and(|it| it.is_buffering()));
-        self.controllers.retain(|_, controller| {
-            if is_lease_due || !controller.is_idle() {
-                controller.tick(context);
-            }
-            !controller.is_finished(context)
-        });
+        let renewing = self.tick_controllers(is_lease_due);
+        let context = &mut self.context;
         self.frontend.tick(context, is_lease_due);
         self.lookups.is_dirty = true;
         self.recheck_handshakes();
@@ -81,6 +74,9 @@ impl Gateway {
         self.advance_calls(None);
         self.publications.tick(&mut self.context);
         self.run_elections();
+        for volume in renewing {
+            self.advance_election(volume, self.elections.has_room(volume));
+        }
         if is_lease_due {
             // A late round does not delay the next, or the delays would add up in an idle lease.
             self.timers.next_lease_at =
@@ -88,6 +84,31 @@ impl Gateway {
             self.timers.lease_round += 1;
             self.run_lease_round(self.timers.lease_round);
         }
+    }
+
+    /// An idle controller needs only the lease rounds. Returns the volumes that need a new epoch.
+    fn tick_controllers(&mut self, is_lease_due: bool) -> Vec<VolumeId> {
+        let (context, mut renewing) = (&mut self.context, Vec::new());
+        let mut tick = |volume: VolumeId, controller: &mut Controller| {
+            if is_lease_due || !controller.is_idle() {
+                controller.tick(context);
+            }
+            renewing.extend(controller.needs_new_epoch(context).then_some(volume));
+            !controller.is_finished(context)
+        };
+        if is_lease_due {
+            self.controllers.retain(|volume, controller| tick(*volume, controller));
+        } else {
+            self.active_controllers.retain(|volume| {
+                let Some(controller) = self.controllers.get_mut(volume) else { return false };
+                if tick(*volume, controller) {
+                    return !controller.is_idle();
+                }
+                self.controllers.remove(volume);
+                false
+            });
+        }
+        renewing
     }
 
     pub(super) fn run_deadlines(&mut self) {
@@ -123,11 +144,14 @@ impl Gateway {
         let turns = self.take_turns();
         let prefers_idle_leases = self.context.is_overloaded
             && self.timers.scheduling_delay.get_mean() < SEVERE_SCHEDULING_DELAY;
-        for controller in self.controllers.values_mut() {
+        let mut active = Vec::new();
+        for (volume, controller) in &mut self.controllers {
             controller.renew_leases(&mut self.context, prefers_idle_leases, |node| {
                 is_turn_of(node, &turns, IDLE_LEASE_ROUNDS)
             });
+            active.extend((!controller.is_idle()).then_some(*volume));
         }
+        self.active_controllers = active.into_iter().collect();
         self.send_heartbeats(&turns);
         if !self.is_host() {
             self.send_rendezvous_keepalives(&turns);
@@ -140,6 +164,7 @@ impl Gateway {
                 self.forward_stamps(true)
             }
             self.context.image_holders = self.shards.list_image_holders();
+            self.controller_names.retain(|(_, volume)| self.controllers.contains_key(volume));
             self.remove_old_statuses();
             self.remove_expired_creators();
             self.shard_calls.remove_abandoned(&self.context);
@@ -150,60 +175,6 @@ impl Gateway {
         }
         if self.context.is_stopping {
             self.hand_over_controllers(round as usize);
-        }
-    }
-
-    /// Starts the candidacies that are due, and ends those that no longer are.
-    pub(super) fn run_elections(&mut self) {
-        self.expire_deferred_elections();
-        let mut elections = self.shards.list_due_elections(&self.context);
-        // A controller here that is still storing its takeover is not helped by a rival.
-        elections.retain(|(config, _)| {
-            self.controllers
-                .get(&config.volume)
-                .is_none_or(|controller| controller.get_epoch() < config.version.epoch)
-                && !self.deferred_elections.contains(config.volume)
-        });
-        for controller in
-            self.controllers.values().filter(|controller| controller.needs_new_epoch(&self.context))
-        {
-            elections.push((controller.get_config().clone(), Some(controller.get_epoch())));
-        }
-        let due: BTreeSet<VolumeId> = elections.iter().map(|(config, _)| config.volume).collect();
-        self.candidates
-            .retain(|volume, candidate| candidate.is_viable(&self.context, due.contains(volume)));
-        self.candidates
-            .keys()
-            .for_each(|it| self.context.routes.postpone_query(*it, self.context.now));
-        for (config, handover_from) in elections {
-            self.start_candidacy(&config, handover_from, handover_from.is_none());
-        }
-    }
-
-    pub(super) fn start_candidacy(
-        &mut self,
-        config: &VolumeConfig,
-        handover_from: Option<Epoch>,
-        is_failover: bool,
-    ) {
-        let is_stopped =
-            self.context.is_stopping || self.context.incidents.is_stopped(config.volume);
-        if !is_stopped && self.candidates.len() < MAX_CANDIDATE_COUNT {
-            let epoch = config.version.epoch;
-            if handover_from == Some(epoch)
-                && let Some(running) = self.candidates.get_mut(&config.volume)
-            {
-                running.accept_handover(epoch, is_failover);
-                if running.is_outdated_by(epoch) {
-                    self.candidates.remove(&config.volume);
-                }
-            }
-            let candidate = self.candidates.entry(config.volume);
-            candidate
-                .or_insert_with(|| {
-                    Candidate::new(&self.context, config, handover_from, is_failover)
-                })
-                .retransmit(&mut self.context);
         }
     }
 

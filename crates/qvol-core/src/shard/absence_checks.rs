@@ -92,25 +92,24 @@ impl AbsenceChecks {
         absent: &[(VolumeId, ReplicaId)],
     ) {
         self.shards.entry(from).and_modify(|shard| shard.backoff.reset());
-        for replica in absent {
-            replicas.tombstones.confirm_absence(&mut disk.storage, from, *replica);
-        }
-        for replica in replicas.values_mut().filter(|it| it.is_intact()) {
-            let (volume, former) = (replica.record.volume, &mut replica.record.former_replicas);
-            let is_absent = |it: &mut Member| {
-                Endpoint::from(*it) == from && absent.contains(&(volume, it.replica))
-            };
-            if former.extract_if(.., is_absent).count() > 0 {
-                replica.save(disk);
-                disk.storage.request_sync();
-            }
+        for &(volume, id) in absent {
+            replicas.tombstones.confirm_absence(&mut disk.storage, from, (volume, id));
+            replicas.update_volume(volume, |replica| {
+                let is_absent = |it: &mut Member| Endpoint::from(*it) == from && it.replica == id;
+                if replica.is_intact()
+                    && replica.record.former_replicas.extract_if(.., is_absent).count() > 0
+                {
+                    replica.save(disk);
+                    disk.storage.request_sync();
+                }
+            });
         }
         for &(volume, id) in absent {
             let is_absent = |it: &Member| Endpoint::from(*it) == from && it.replica == id;
             let mut deletion = None;
-            for replica in replicas.select_mut(|it| it.record.volume == volume) {
+            replicas.update_volume(volume, |replica| {
                 deletion = replica.record_absent_voter(is_absent).or(deletion.take());
-            }
+            });
             if let Some(config) = deletion {
                 let location = Location { config, is_committed: true, has_controller: false };
                 replicas.retire_replicas(context, disk, &location);

@@ -293,14 +293,14 @@ impl<S: Storage> Shard<S> {
         }
         context.needs_update = true;
         self.next_tick_at = context.now + get_tick_interval(context.is_overloaded);
-        self.set.tick();
+        self.set.tick(context);
         self.rollback_check.tick(context);
         let ReplicaSet { disk, replicas, scrubber, importer, image_worker, .. } = &mut self.set;
-        image_worker.tick(context, disk, replicas);
+        let totals = replicas.update_totals(context, disk);
+        image_worker.tick(context, disk, totals);
         if context.now >= self.next_housekeeping_at {
             self.next_housekeeping_at = context.now + HOUSEKEEPING_INTERVAL;
             disk.save_witnesses(context.now);
-            replicas.expire_summaries();
             context.latencies.remove_idle(context.now);
             replicas.delete_expired_pending_replicas(disk, context.now);
             scrubber.request_rechecks(context, replicas);

@@ -101,12 +101,15 @@ fn run_call(
             let result = replicas.create_replica(context, disk, request);
             return Ok(Reply::Replica(context.build_member(result.map_err(CallError::Refused)?)));
         }
-        HostCall::Image(call) => return image_worker.run_call(context, disk, replicas, call),
+        HostCall::Image(call) => {
+            let totals = replicas.update_totals(context, disk);
+            return image_worker.run_call(context, disk, totals, call);
+        }
         HostCall::ActivateVolume(config) => {
             replicas.activate_volume(context, disk, Arc::from(config))?
         }
         HostCall::DiscardPendingReplica(volume) => {
-            replicas.delete_replicas(disk, |replica| replica.is_pending(volume));
+            replicas.delete_replicas(disk, &replicas.find_ids(volume, |it| it.is_pending(volume)));
         }
         HostCall::ForgetDeletion { volume, epoch } => {
             replicas.tombstones.forget_deletion(&mut disk.storage, volume, epoch);

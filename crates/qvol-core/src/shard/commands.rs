@@ -81,7 +81,7 @@ pub(super) fn finish_command(
         }
         (Finding::NoMajority(_) | Finding::Deleted, ReplicaAction::Discard) => {
             tracing::warn!(replica = %id, "deleting a replica that has no majority");
-            replicas.delete_replicas(disk, |replica| replica.id == id);
+            replicas.delete_replicas(disk, &[id]);
         }
         (Finding::NoMajority(config), ReplicaAction::Recover { new_volume, hints }) => {
             recover_replica(context, disk, replicas, &command.expected, &config, new_volume, hints);

@@ -8,7 +8,7 @@ use super::context::Context;
 use crate::{
     Endpoint, Epoch, Lease, ReplicaId, VolumeConfig,
     protocol::elapsed::ElapsedTimes,
-    timing::{LEASE_INTERVAL, from_millis, get_lease_duration},
+    timing::{LEASE_INTERVAL, SLOW_TICK, from_millis, get_lease_duration},
 };
 
 /// Candidates start this far apart, which is longer than a takeover takes on a healthy host.
@@ -82,6 +82,17 @@ impl LeaseState {
         // A controller that serves has itself waited for one `failure_timeout`.
         let delay = context.settings.failure_timeout * if self.has_served { 1 } else { 2 };
         context.now < self.contact_expiry.min(self.expiry + delay)
+    }
+
+    /// Returns when the replica may next lose its controller, or start or stop a candidacy, without a message.
+    pub fn find_next_change(&self, context: &Context) -> Duration {
+        let deadlines = [self.expiry, self.expiry + self.election_delay];
+        match deadlines.into_iter().find(|at| *at > context.now) {
+            Some(at) => at,
+            // The disk can become slow or fast in any tick.
+            None if self.is_within_slow_disk_delay(context) => context.now + SLOW_TICK / 2,
+            None => Duration::MAX,
+        }
     }
 
     /// Spaces the candidacies of the members of `config`.

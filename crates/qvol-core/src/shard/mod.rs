@@ -15,14 +15,16 @@ mod publisher;
 mod queues;
 mod records;
 mod repair;
+mod replica_table;
 mod replicas;
 pub(crate) mod rollback;
 mod snapshots;
 mod space;
 mod startup;
 mod tombstones;
+mod totals;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 pub use self::actor::{Shard, ShardOptions};
 pub use self::records::RecordError;
@@ -31,7 +33,7 @@ use self::{
     context::{Context, LatencyKind},
     disk::{AfterSync, Disk, QueryOwner},
     images::ImageWorker,
-    repair::background::QueuedScans,
+    repair::background::{QueuedScans, Resyncs},
     repair::confirmation::Confirmer,
     repair::import::Importer,
     repair::retention::overlay_runs,
@@ -50,8 +52,7 @@ struct ReplicaSet<S> {
     disk: Disk<S>,
     replicas: Replicas,
     scans: Vec<QueuedScans>,
-    /// Includes every replica that has a resync.
-    resyncing: BTreeSet<ReplicaId>,
+    resyncs: Resyncs,
     throttle: Throttle,
     scrubber: Scrubber,
     confirmer: Confirmer,
@@ -79,7 +80,7 @@ impl<S: Storage> ReplicaSet<S> {
             disk,
             replicas,
             scans: Vec::new(),
-            resyncing: BTreeSet::new(),
+            resyncs: Resyncs::default(),
             throttle: Throttle::default(),
             scrubber: Scrubber::default(),
             confirmer: Confirmer::default(),
@@ -181,7 +182,7 @@ impl<S: Storage> ReplicaSet<S> {
                 let had_resync = replica.resync.is_some();
                 let reply = replica.handle_request(context, &mut self.disk, from, address, request);
                 if !had_resync && replica.resync.is_some() {
-                    self.resyncing.insert(replica.id);
+                    self.resyncs.insert(replica.id);
                     self.needs_admission = true;
                 }
                 match reply {
@@ -200,7 +201,7 @@ impl<S: Storage> ReplicaSet<S> {
             _ if matches!(request, ReplicaRequest::ReadRetained { .. }) => {
                 // This host's own disk may still have the replica, which a read then waits for.
                 let is_foreign_disk =
-                    self.replicas.values().any(|it| it.get_foreign_node(context).is_some());
+                    self.replicas.update_totals(context, &self.disk).foreign_count > 0;
                 Some(if is_foreign_disk { ReplicaReply::Lost } else { ReplicaReply::NoCopy })
             }
             _ => Some(ReplicaReply::Lost),
@@ -258,9 +259,10 @@ impl<S: Storage> ReplicaSet<S> {
         deadlines.into_iter().flatten().fold(self.background_at, Duration::min)
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, context: &Context) {
         self.needs_admission = true;
-        self.confirmer.tick(self.disk.record_change_count);
+        self.resyncs.expire_shortlist();
+        self.confirmer.tick(self.replicas.update_totals(context, &self.disk).unconfirmed_count > 0);
         self.importer.tick();
     }
 

@@ -6,17 +6,14 @@ use std::{
 };
 
 use super::{
-    acceptor::Replica,
-    context::Context,
-    disk::Disk,
-    replicas::Replicas,
-    rollback::{cohorts::list_occupied_cohorts, witness_check::RollbackCheck},
+    acceptor::Replica, context::Context, disk::Disk, replicas::Replicas,
+    rollback::witness_check::RollbackCheck,
 };
 use crate::{
     CohortId, Incident, MarkerState, NodeId, ReplicaCondition, ReplicaId, ReplicaStatus,
     ShardUpdate, Storage,
     protocol::updates::{DiskSummary, ReplicaSummary},
-    timing::LEASE_INTERVAL,
+    timing::{HOUSEKEEPING_INTERVAL, LEASE_INTERVAL},
 };
 
 /// Holds what the gateway has been sent. The default sends the whole state next.
@@ -31,9 +28,8 @@ pub(super) struct Publisher {
     replicas: BTreeMap<ReplicaId, ReplicaSummary>,
     incidents: Vec<Incident>,
     checked_witnesses: BTreeSet<NodeId>,
-    /// As of `record_change_count`.
-    occupied_cohorts: BTreeSet<CohortId>,
-    record_change_count: u64,
+    /// Any replica's election depends on this.
+    was_starting: bool,
 }
 
 impl Publisher {
@@ -60,30 +56,22 @@ impl Publisher {
         }
         let is_whole = self.disk.is_none();
         let is_starting = rollback_check.is_starting();
-        if is_whole {
+        if std::mem::replace(&mut self.was_starting, is_starting) != is_starting || is_whole {
             replicas.expire_summaries();
         }
-        if is_whole || self.record_change_count != disk.record_change_count {
-            self.record_change_count = disk.record_change_count;
-            self.occupied_cohorts = list_occupied_cohorts(replicas);
-        }
         let mut changed_replicas = Vec::new();
-        for (replica, expiry) in replicas.list_expired_summaries(context.now) {
+        let mut deleted_replicas = replicas.publish_changes(context, disk, |replica| {
             let summary = summarize_replica(context, disk, replica, is_starting);
-            // What the storage changes by itself, such as the allocated bytes, waits for the housekeeping.
-            let ReplicaStatus { resync, import, .. } = &summary.status;
-            if summary.lease_expiry.is_none() && resync.is_none() && import.is_none() {
-                *expiry = replica.lease.get_expiry();
-            }
+            let expiry = get_summary_expiry(context, replica, &summary.status);
             changed_replicas.extend(self.find_change(summary));
-        }
+            expiry
+        });
         let old_incidents = std::mem::replace(&mut self.incidents, context.incidents.list_all());
         let incidents = self.incidents.iter().filter(|it| !old_incidents.contains(it)).cloned();
         let incidents = Vec::from_iter(incidents);
         let (tombstones, forgotten_volumes) = replicas.tombstones.take_changes(is_whole);
-        let deleted_count = self.replicas.len() - replicas.len();
-        let deleted = self.replicas.extract_if(.., |id, _| replicas.get(id).is_none());
-        let deleted_replicas = deleted.take(deleted_count).map(|(id, _)| id).collect();
+        deleted_replicas.retain(|id| self.replicas.remove(id).is_some());
+        let occupied_cohorts = replicas.update_totals(context, disk).cohorts.list_keys().collect();
         let is_verdict_durable = disk.storage.get_durable_position() >= disk.verdict_position;
         let checked = rollback_check.list_checked_peers().filter(|_| is_verdict_durable);
         let update = ShardUpdate {
@@ -96,7 +84,7 @@ impl Publisher {
             replicas: changed_replicas,
             witness_requests: rollback_check.take_requests(),
             witnesses: if is_whole { disk.witnesses.list_by_node() } else { Vec::new() },
-            disk: summarize_disk(context, disk, &self.occupied_cohorts, marker),
+            disk: summarize_disk(context, disk, &occupied_cohorts, marker),
             deleted_replicas,
             tombstones,
             forgotten_volumes,
@@ -132,6 +120,14 @@ impl Publisher {
         }
         Some(summary)
     }
+}
+
+/// Returns until when the summary of `replica` holds, unless the replica is accessed.
+fn get_summary_expiry(context: &Context, replica: &Replica, status: &ReplicaStatus) -> Duration {
+    // This bounds the age of what the storage changes by itself, such as the allocated bytes.
+    let is_copying = status.resync.is_some() || status.import.is_some();
+    let max_age = if is_copying { LEASE_INTERVAL } else { HOUSEKEEPING_INTERVAL };
+    replica.lease.find_next_change(context).min(context.now + max_age)
 }
 
 fn summarize_disk(

@@ -1,13 +1,14 @@
 //! The replicas of one disk: creates, activates and deletes them.
 
-use std::{sync::Arc, time::Duration};
-
-use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
+use std::{
+    ops::{Deref, DerefMut},
+    sync::Arc,
+    time::Duration,
+};
 
 use super::{
     acceptor::Replica, context::Context, disk::Disk, leases::LeaseState, records::ReplicaRecord,
-    space::SpaceRequest, tombstones::Tombstones,
+    replica_table::ReplicaTable, space::SpaceRequest, tombstones::Tombstones,
 };
 use crate::{
     CallError, Endpoint, Location, Message, NodeId, RecordKey, ReplicaCondition, ReplicaId,
@@ -20,74 +21,27 @@ const PENDING_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug)]
 pub(super) struct Replicas {
-    /// In the order of the ids.
-    by_id: IndexMap<ReplicaId, Replica, FxBuildHasher>,
-    /// For each index of `by_id`, until when the replica's published summary holds. Any mutable access ends that.
-    summary_expiries: Vec<Duration>,
+    table: ReplicaTable,
     pub tombstones: Tombstones,
+}
+
+impl Deref for Replicas {
+    type Target = ReplicaTable;
+
+    fn deref(&self) -> &ReplicaTable {
+        &self.table
+    }
+}
+
+impl DerefMut for Replicas {
+    fn deref_mut(&mut self) -> &mut ReplicaTable {
+        &mut self.table
+    }
 }
 
 impl Replicas {
     pub fn new(tombstones: Tombstones) -> Self {
-        Self { by_id: IndexMap::default(), summary_expiries: Vec::new(), tombstones }
-    }
-
-    pub fn len(&self) -> usize {
-        self.by_id.len()
-    }
-
-    pub fn get(&self, id: &ReplicaId) -> Option<&Replica> {
-        self.by_id.get(id)
-    }
-
-    pub fn get_mut(&mut self, id: &ReplicaId) -> Option<&mut Replica> {
-        let (index, _, replica) = self.by_id.get_full_mut(id)?;
-        self.summary_expiries[index] = Duration::ZERO;
-        Some(replica)
-    }
-
-    pub fn values(&self) -> impl Iterator<Item = &Replica> {
-        self.by_id.values()
-    }
-
-    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.select_mut(|_| true)
-    }
-
-    /// Unlike a filter of [`Self::values_mut`], it keeps the summaries of the other replicas.
-    pub fn select_mut(
-        &mut self,
-        predicate: impl Fn(&Replica) -> bool,
-    ) -> impl Iterator<Item = &mut Replica> {
-        let pairs = self.by_id.values_mut().zip(&mut self.summary_expiries);
-        pairs.filter(move |(replica, _)| predicate(replica)).map(|(replica, expiry)| {
-            *expiry = Duration::ZERO;
-            replica
-        })
-    }
-
-    pub fn expire_summaries(&mut self) {
-        self.summary_expiries.fill(Duration::ZERO);
-    }
-
-    /// Returns each replica whose summary may have changed, with the expiry for the caller to set.
-    pub fn list_expired_summaries(
-        &mut self,
-        now: Duration,
-    ) -> impl Iterator<Item = (&Replica, &mut Duration)> {
-        self.by_id.values().zip(&mut self.summary_expiries).filter(move |(_, it)| **it <= now)
-    }
-
-    /// Replaces any replica of the same id.
-    pub fn insert(&mut self, replica: Replica) {
-        match self.by_id.insert_sorted(replica.id, replica) {
-            (index, None) => self.summary_expiries.insert(index, Duration::ZERO),
-            (index, Some(_)) => self.summary_expiries[index] = Duration::ZERO,
-        }
-    }
-
-    pub fn find_by_volume(&self, volume: VolumeId) -> impl Iterator<Item = &Replica> {
-        self.values().filter(move |replica| replica.record.volume == volume)
+        Self { table: ReplicaTable::default(), tombstones }
     }
 
     pub fn create_replica(
@@ -113,7 +67,9 @@ impl Replicas {
                 space.free_bytes.saturating_add(missing_bytes)
             ));
         }
-        if let Some(pending) = self.select_mut(|replica| replica.is_pending(volume)).next() {
+        if let Some(id) = self.find_ids(volume, |replica| replica.is_pending(volume)).first()
+            && let Some(pending) = self.get_mut(id)
+        {
             (pending.record.required_bytes, pending.lease) =
                 (required_bytes, LeaseState::new(context.now));
             return Ok(pending.id);
@@ -144,9 +100,8 @@ impl Replicas {
         if self.tombstones.is_deleted(config.volume) {
             return Err(CallError::Deleted);
         }
-        self.delete_replicas(disk, |replica| {
-            replica.is_pending(config.volume) && !config.has_member(replica.id)
-        });
+        let is_unused = |it: &Replica| it.is_pending(config.volume) && !config.has_member(it.id);
+        self.delete_replicas(disk, &self.find_ids(config.volume, is_unused));
         let Some(member) =
             config.voters.iter().find(|it| Endpoint::from(**it) == context.get_endpoint())
         else {
@@ -186,7 +141,7 @@ impl Replicas {
         location: &Location,
     ) {
         let config = &location.config;
-        for replica in self.select_mut(|replica| replica.record.volume == config.volume) {
+        self.update_volume(config.volume, |replica| {
             if location.is_committed && config.is_deleted {
                 replica.record_deletion(disk, config);
             } else if replica.is_diverged_from(disk, config) {
@@ -196,7 +151,7 @@ impl Replicas {
                     replica.set_condition(context, disk, ReplicaCondition::Diverged);
                 }
             }
-        }
+        });
         for retained in
             config.retained.iter().filter(|_| location.is_committed && !config.is_deleted)
         {
@@ -210,16 +165,17 @@ impl Replicas {
                 && !config.has_member(replica.id)
                 && config.get_retained(replica.id).is_none()
                 && replica.record.config.as_ref().is_some_and(|own| own.version <= config.version);
-            replica.record.volume == config.volume
+            location.is_committed
                 && if config.is_deleted { replica.obeys_deletion(config) } else { is_removed }
         };
-        if location.is_committed && self.values().any(is_obsolete) {
+        let obsolete = self.find_ids(config.volume, is_obsolete);
+        if !obsolete.is_empty() {
             tracing::info!(
                 volume = config.name,
                 "deleting a replica that the volume no longer has"
             );
             context.needs_update = true;
-            self.replace_with_tombstone(disk, config, is_obsolete);
+            self.replace_with_tombstone(disk, config, &obsolete);
         }
     }
 
@@ -247,37 +203,38 @@ impl Replicas {
         if context.is_overloaded {
             return;
         }
-        for replica in self.select_mut(|it| it.record.volume == volume && it.is_intact()) {
+        self.update_volume(volume, |replica| {
             let address = replica.get_address();
-            if replica.lease.shorten_if_idle(context, address.epoch) {
+            if replica.is_intact() && replica.lease.shorten_if_idle(context, address.epoch) {
                 context
                     .send(address.epoch, Message::FromReplica(address, ReplicaReply::NeedsLease));
             }
-        }
+        });
     }
 
     /// A control connection to `node` broke, so its process has probably ended. A controller that
     /// is still there renews its lease in time.
     pub fn shorten_leases_of(&mut self, context: &Context, node: NodeId) {
-        for replica in self.select_mut(|replica| replica.record.promised.node == node) {
-            replica.lease.shorten(context.now + LEASE_INTERVAL + SLOW_TICK * 2);
-        }
+        let max_expiry = context.now + LEASE_INTERVAL + SLOW_TICK * 2;
+        let is_longer =
+            |it: &Replica| it.record.promised.node == node && it.lease.get_expiry() > max_expiry;
+        self.select_mut(is_longer).for_each(|replica| replica.lease.shorten(max_expiry));
     }
 
-    /// Deletes the replicas that satisfy `predicate`, and leaves the committed `config`.
+    /// Deletes the replicas `ids`, and leaves the committed `config`.
     fn replace_with_tombstone(
         &mut self,
         disk: &mut Disk<impl Storage>,
         config: &VolumeConfig,
-        predicate: impl Fn(&Replica) -> bool,
+        ids: &[ReplicaId],
     ) {
-        let obsolete = self.by_id.values().filter(|replica| predicate(replica));
+        let obsolete = ids.iter().filter_map(|id| self.table.get(id));
         let known_replicas = obsolete.flat_map(|Replica { id, record, .. }| {
             let current = record.config.iter().flat_map(|config| config.list_replicas());
             current.chain(record.former_replicas.iter().copied()).filter(|it| it.replica != *id)
         });
         self.tombstones.insert(&mut disk.storage, config, known_replicas);
-        self.delete_replicas(disk, predicate);
+        self.delete_replicas(disk, ids);
     }
 
     pub fn delete_expired_pending_replicas(
@@ -285,21 +242,15 @@ impl Replicas {
         disk: &mut Disk<impl Storage>,
         now: Duration,
     ) {
-        self.delete_replicas(disk, |replica| {
+        let expired = self.values().filter(|replica| {
             replica.record.config.is_none() && now > replica.lease.get_expiry() + PENDING_TIMEOUT
         });
+        self.delete_replicas(disk, &Vec::from_iter(expired.map(|replica| replica.id)));
     }
 
-    pub fn delete_replicas(
-        &mut self,
-        disk: &mut Disk<impl Storage>,
-        predicate: impl Fn(&Replica) -> bool,
-    ) {
-        let ids = Vec::from_iter(self.values().filter(|it| predicate(it)).map(|it| it.id));
-        for id in ids {
-            if let Some((index, ..)) = self.by_id.shift_remove_full(&id) {
-                self.summary_expiries.remove(index);
-            }
+    pub fn delete_replicas(&mut self, disk: &mut Disk<impl Storage>, ids: &[ReplicaId]) {
+        for &id in ids {
+            self.remove(id);
             disk.record_change_count += 1;
             disk.writes.release_replica(id);
             disk.storage.delete_replica(id);

@@ -23,7 +23,12 @@ impl Replica {
         space.is_full || (self.is_learner() && space.free_bytes < space.get_copy_floor_bytes())
     }
 
-    fn has_reservation(&self, context: &Context) -> bool {
+    /// Whether the replica may be deleted to make room for its successor.
+    pub fn is_releasable(&self) -> bool {
+        matches!(self.record.condition, ReplicaCondition::Lost(_) | ReplicaCondition::Copied)
+    }
+
+    pub fn has_reservation(&self, context: &Context) -> bool {
         let is_expected = self.record.config.is_none()
             && context.get_elapsed(self.lease.get_expiry()) < RESERVATION_TIMEOUT;
         self.is_intact() && (is_expected || self.is_learner())
@@ -33,57 +38,52 @@ impl Replica {
 impl Replicas {
     /// Returns how many more free bytes the disk needs for `request`.
     pub fn get_missing_bytes(
-        &self,
+        &mut self,
         context: &Context,
         disk: &Disk<impl Storage>,
         request: &SpaceRequest,
     ) -> u64 {
         let space = disk.storage.get_space();
-        let mut needed_bytes = space.get_admission_floor_bytes(request.is_learner);
-        let mut images = Vec::from_iter(&request.image);
-        for other in self.values().filter(|it| it.record.volume != request.volume) {
-            if other.has_reservation(context) {
-                let copied_bytes = disk.storage.get_allocated_bytes(other.id);
-                needed_bytes = needed_bytes
-                    .saturating_add(other.record.required_bytes.saturating_sub(copied_bytes));
-                images.extend(other.record.get_image());
-            }
-        }
+        self.update_totals(context, disk);
+        let own_ids = self.find_ids(request.volume, |_| true);
+        let own_bytes: u128 =
+            own_ids.iter().filter_map(|id| self.get_reserved_bytes(*id)).map(u128::from).sum();
+        let totals = self.update_totals(context, disk);
+        let reserved_bytes = (totals.reserved_bytes - own_bytes).try_into().unwrap_or(u64::MAX);
         // The clones of one image share its copy.
-        let get_uncopied_bytes = |image| disk.images.get_uncopied_bytes(&disk.storage, image);
-        let image_bytes =
-            BTreeMap::from_iter(images.into_iter().map(|it| (it.get_id(), get_uncopied_bytes(it))));
-        (image_bytes.into_values().chain([request.required_bytes]))
-            .fold(needed_bytes, u64::saturating_add)
+        let reserved_images = totals.clones.iter().filter_map(|(id, clones)| {
+            Some((*id, &clones.images[clones.reserving.iter().find(|it| !own_ids.contains(it))?]))
+        });
+        let images = request.image.iter().map(|it| (it.get_id(), it)).chain(reserved_images);
+        (BTreeMap::from_iter(images).into_values())
+            .map(|image| disk.images.get_uncopied_bytes(&disk.storage, image))
+            .chain([request.required_bytes, reserved_bytes])
+            .fold(space.get_admission_floor_bytes(request.is_learner), u64::saturating_add)
             .saturating_sub(space.free_bytes)
     }
 
     /// Whether the replica `id` holds no write that `config` lacks, and the deletion of the disk's
     /// replicas in doubt would make room for `required_bytes`. One alone may be too small for that.
     pub fn can_release_space(
-        &self,
+        &mut self,
         context: &Context,
         disk: &Disk<impl Storage>,
         id: ReplicaId,
         config: &VolumeConfig,
         required_bytes: u64,
     ) -> bool {
-        let is_in_doubt = |replica: &&Replica| {
-            matches!(replica.record.condition, ReplicaCondition::Lost(_) | ReplicaCondition::Copied)
-        };
         let is_dispensable = |replica: &Replica| {
             let own = replica.record.config.as_ref();
             own.is_some_and(|own| own.volume == config.volume && own.version <= config.version)
                 && !replica.is_diverged_from(disk, config)
                 && !replica.has_missed_rollback(disk, config)
         };
-        let replicas = self.values().filter(is_in_doubt);
-        let releasable_bytes = replicas.map(|it| disk.storage.get_allocated_bytes(it.id)).sum();
+        let releasable_bytes = self.update_totals(context, disk).doubted_bytes;
         let (volume, image) = (config.volume, config.image.clone());
         let request = SpaceRequest { volume, required_bytes, is_learner: true, image };
         let missing_bytes = self.get_missing_bytes(context, disk, &request);
-        (1..=releasable_bytes).contains(&missing_bytes)
-            && self.get(&id).filter(is_in_doubt).is_some_and(is_dispensable)
+        (1..=releasable_bytes).contains(&missing_bytes.into())
+            && self.get(&id).filter(|it| it.is_releasable()).is_some_and(is_dispensable)
     }
 
     pub fn release_space(
@@ -98,6 +98,6 @@ impl Replicas {
             "deleting a replica in doubt, to make room for its successor"
         );
         context.needs_update = true;
-        self.delete_replicas(disk, |replica| replica.id == id);
+        self.delete_replicas(disk, &[id]);
     }
 }

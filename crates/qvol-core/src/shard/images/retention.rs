@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{Images, StoredImage};
-use crate::shard::{context::Context, replicas::Replicas};
-use crate::{CallError, CallResult, Image, ImageId, Storage};
+use crate::shard::{context::Context, totals::Totals};
+use crate::{CallError, CallResult, ImageId, Storage};
 
 /// An image outlives its snapshot by at least this much, so that a clone can be placed on it.
 const MIN_UNUSED_TIME: Duration = Duration::from_secs(60);
@@ -20,15 +20,6 @@ const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const USE_SAVE_INTERVAL: Duration = Duration::from_secs(600);
 /// An unused image's snapshot is checked ever less often, up to this interval.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
-
-/// Returns each image that a replica names, with the number of those replicas.
-pub(super) fn list_named_images(replicas: &Replicas) -> BTreeMap<ImageId, (&Image, usize)> {
-    let mut named = BTreeMap::new();
-    for image in replicas.values().filter_map(|replica| replica.record.get_image()) {
-        named.entry(image.get_id()).or_insert((&**image, 0)).1 += 1;
-    }
-    named
-}
 
 impl Images {
     /// The disk that asks may need the last copy of a block.
@@ -85,17 +76,14 @@ impl Retention {
         context: &mut Context,
         images: &mut Images,
         storage: &mut impl Storage,
-        replicas: &Replicas,
+        totals: &Totals,
     ) {
-        let named = list_named_images(replicas);
-        for (id, (image, _)) in &named {
+        for (id, clones) in &totals.clones {
+            let Some(image) = clones.images.values().next() else { continue };
             // Only a rollback of the snapshot's whole quorum gives one id another content.
             let is_other = |it: &StoredImage| {
-                let mut needed = replicas.values().filter_map(|it| it.record.get_image());
-                it.record.content.is_some_and(|own| {
-                    own != image.content
-                        && !needed.any(|it| it.get_id() == *id && it.content == own)
-                })
+                let is_unneeded = |own| clones.images.values().all(|it| it.content != own);
+                it.record.content.is_some_and(is_unneeded)
             };
             if images.by_id.get(id).is_some_and(is_other) {
                 images.delete_image(storage, *id);
@@ -117,7 +105,7 @@ impl Retention {
         let lacks_space = storage.get_space().get_available_bytes(true) == 0;
         let mut freed = Vec::new();
         for (id, stored) in &mut images.by_id {
-            stored.replica_count = named.get(id).map_or(0, |(_, count)| *count);
+            stored.replica_count = totals.clones.get(id).map_or(0, |it| it.images.len());
             if stored.replica_count > 0 {
                 stored.record_use(context, storage);
             }
@@ -161,7 +149,7 @@ impl Retention {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ImageOrigin, MemoryStorage, Settings, shard::tombstones::Tombstones};
+    use crate::{ImageOrigin, MemoryStorage, Settings};
 
     /// Returns for how many hours a disk keeps an image whose snapshot exists. It restarts each hour.
     fn count_kept_hours(is_whole: bool) -> u64 {
@@ -188,13 +176,12 @@ mod tests {
         if is_whole {
             images.mark_whole(&mut storage, origin.get_id(), Default::default());
         }
-        let replicas = Replicas::new(Tombstones::new(BTreeMap::new(), 0));
         let is_freed = |hour: &u64| {
             let records = crate::shard::records::Records::load(&storage).unwrap().images;
             let (mut context, mut images) =
                 (create_context(*hour), Images::open(&mut storage, records));
             context.now = MIN_UNUSED_TIME;
-            Retention::default().tick(&mut context, &mut images, &mut storage, &replicas);
+            Retention::default().tick(&mut context, &mut images, &mut storage, &Totals::default());
             storage.list_replicas().is_empty()
         };
         (1..100).find(is_freed).expect("the image is never freed") - 1

@@ -2,14 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::{
-    Stage,
-    fetch::Fetch,
-    retention::{Retention, list_named_images},
-    scrub::ImageScrubber,
-    source::Source,
-};
-use crate::shard::{context::Context, disk::Disk, repair::throttle::Throttle, replicas::Replicas};
+use super::{Stage, fetch::Fetch, retention::Retention, scrub::ImageScrubber, source::Source};
+use crate::shard::{context::Context, disk::Disk, repair::throttle::Throttle, totals::Totals};
 use crate::timing::HOUSEKEEPING_INTERVAL;
 use crate::{
     CallError, CallResult, Endpoint, FetchOrder, ImageCall, ImageChunk, ImageId, ImageMessage,
@@ -44,17 +38,12 @@ impl ImageWorker {
         self.deadline = Some(Duration::ZERO);
     }
 
-    pub fn tick(
-        &mut self,
-        context: &mut Context,
-        disk: &mut Disk<impl Storage>,
-        replicas: &Replicas,
-    ) {
-        // It visits every replica, and its timers are long.
+    pub fn tick(&mut self, context: &mut Context, disk: &mut Disk<impl Storage>, totals: &Totals) {
+        // It visits every image, and its timers are long.
         let (change_count, due_at) = self.next_retention;
         if change_count != disk.record_change_count || context.now >= due_at {
             self.next_retention = (disk.record_change_count, context.now + HOUSEKEEPING_INTERVAL);
-            self.retention.tick(context, &mut disk.images, &mut disk.storage, replicas);
+            self.retention.tick(context, &mut disk.images, &mut disk.storage, totals);
         }
         self.scrubber.tick(context, disk);
         disk.images.save_corrupt_blocks(&mut disk.storage);
@@ -64,7 +53,7 @@ impl ImageWorker {
                 let fetch = self.fetches.entry(*id).or_default();
                 if !fetch.is_ordered(context) {
                     (fetch.ordered_at, fetch.failure) = (None, None);
-                    fetch.set_sources(context, list_member_sources(context, replicas, *id));
+                    fetch.set_sources(context, list_member_sources(context, totals, *id));
                 }
             }
         }
@@ -233,15 +222,15 @@ impl ImageWorker {
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        replicas: &Replicas,
+        totals: &Totals,
         call: ImageCall,
     ) -> CallResult {
         self.wake();
         let result = match call {
             ImageCall::Find(_) => Err(CallError::NotFound),
-            ImageCall::Fetch(order) => self.accept_order(context, disk, replicas, *order),
+            ImageCall::Fetch(order) => self.accept_order(context, disk, totals, *order),
             ImageCall::Cancel(id) => {
-                cancel_copy(disk, replicas, id);
+                cancel_copy(disk, totals, id);
                 Ok(Reply::Done)
             }
             ImageCall::Abandon(id) => {
@@ -250,8 +239,8 @@ impl ImageWorker {
                 }
                 Ok(Reply::Done)
             }
-            ImageCall::Delete(id) => match list_named_images(replicas).get(&id) {
-                Some((_, count)) => Err(CallError::Refused(format!(
+            ImageCall::Delete(id) => match totals.clones.get(&id).map(|it| it.images.len()) {
+                Some(count) => Err(CallError::Refused(format!(
                     "{count} replicas of clones on host {} need it",
                     context.get_host_name(context.id)
                 ))),
@@ -269,7 +258,7 @@ impl ImageWorker {
         &mut self,
         context: &mut Context,
         disk: &mut Disk<impl Storage>,
-        replicas: &Replicas,
+        totals: &Totals,
         FetchOrder { origin, content, volume_nodes, sources }: FetchOrder,
     ) -> CallResult {
         crate::validate_size(origin.size_bytes)
@@ -278,7 +267,7 @@ impl ImageWorker {
         let (id, host) = (origin.get_id(), context.get_host_name(context.id));
         // The failure stays until the order expires, because this reply may be lost.
         if let Some(error) = self.fetches.get(&id).and_then(|fetch| fetch.failure.clone()) {
-            cancel_copy(disk, replicas, id);
+            cancel_copy(disk, totals, id);
             return Err(error);
         }
         let Disk { images, storage, .. } = disk;
@@ -327,23 +316,19 @@ impl ImageWorker {
     }
 }
 
-fn cancel_copy(disk: &mut Disk<impl Storage>, replicas: &Replicas, id: ImageId) {
+fn cancel_copy(disk: &mut Disk<impl Storage>, totals: &Totals, id: ImageId) {
     if disk.images.by_id.get(&id).is_some_and(|stored| stored.is_partial())
-        && !list_named_images(replicas).contains_key(&id)
+        && !totals.clones.contains_key(&id)
     {
         disk.images.delete_image(&mut disk.storage, id);
     }
 }
 
 /// Returns the other voters of the clones here, which have the image. Each disk starts with another.
-fn list_member_sources(context: &Context, replicas: &Replicas, id: ImageId) -> Vec<ImageSource> {
-    let clones = (replicas.values())
-        .filter(|replica| replica.record.get_image().is_some_and(|image| image.get_id() == id));
-    let configs = clones.filter_map(|replica| replica.record.config.as_ref());
-    let mut holders =
-        Vec::from_iter(configs.flat_map(|it| &it.voters).map(|it| Endpoint::from(*it)));
+fn list_member_sources(context: &Context, totals: &Totals, id: ImageId) -> Vec<ImageSource> {
+    let voters = totals.clones.get(&id).into_iter().flat_map(|clones| clones.voters.list_keys());
+    let mut holders = Vec::from_iter(voters);
     holders.retain(|holder| *holder != context.get_endpoint());
     holders.sort_by_key(|holder| (holder.node.0 ^ context.id.0, holder.part));
-    holders.dedup();
     holders.into_iter().map(ImageSource::Shard).collect()
 }

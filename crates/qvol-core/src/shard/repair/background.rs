@@ -1,6 +1,9 @@
 //! Admits resync chunks at both ends: a few at a time, the most endangered volume first.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use crate::shard::{
     ReplicaSet, context::Context, disk::QueryOwner, queues::write_queue::ReceivedChunk,
@@ -8,8 +11,8 @@ use crate::shard::{
     repair::throttle::Direction,
 };
 use crate::{
-    BlockRun, Endpoint, Message, Query, QueryResult, ReplicaAddress, ReplicaReply, ReplicaRequest,
-    ResyncRank, Storage,
+    BlockRun, Endpoint, Message, Query, QueryResult, ReplicaAddress, ReplicaId, ReplicaReply,
+    ReplicaRequest, ResyncRank, Storage,
 };
 
 /// The requests of one target that wait at its source.
@@ -21,6 +24,31 @@ pub(crate) struct QueuedScans {
     next_block: u64,
     /// With their tokens. Never empty.
     requests: VecDeque<(u64, ReplicaRequest)>,
+}
+
+/// Of the resyncs that wait for their turn, a chunk's admission considers at least this many.
+const SHORTLIST_LENGTH: usize = 64;
+
+/// The replicas that have a resync. Each set may hold others too.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Resyncs {
+    all: BTreeSet<ReplicaId>,
+    /// Those with a chunk in flight, the most urgent ones, and those that have started since.
+    shortlist: BTreeSet<ReplicaId>,
+    /// Whether `shortlist` omits one that could request a chunk.
+    is_truncated: bool,
+    is_expired: bool,
+}
+
+impl Resyncs {
+    pub fn insert(&mut self, id: ReplicaId) {
+        self.all.insert(id);
+        self.shortlist.insert(id);
+    }
+
+    pub fn expire_shortlist(&mut self) {
+        self.is_expired = true;
+    }
 }
 
 impl<S: Storage> ReplicaSet<S> {
@@ -71,8 +99,10 @@ impl<S: Storage> ReplicaSet<S> {
         else {
             return;
         };
-        let Some((reserved_bytes, id)) = self.resyncing.iter().find_map(|id| {
-            let resync = self.replicas.get_mut(id)?.resync.as_mut()?;
+        // Only the answer to a chunk that has timed out may be for a replica outside the shortlist.
+        let mut ids = self.resyncs.shortlist.iter().chain(&self.resyncs.all);
+        let Some((reserved_bytes, id)) = ids.find_map(|id| {
+            let resync = self.replicas.get(id)?.resync.as_ref()?;
             Some((resync.get_requested_bytes(token)?, *id))
         }) else {
             return;
@@ -140,6 +170,39 @@ impl<S: Storage> ReplicaSet<S> {
         None
     }
 
+    /// Returns each of `ids` that has chunks in flight or may request one, with their number. The most
+    /// urgent is first.
+    fn rank_resyncs(&self, ids: &BTreeSet<ReplicaId>, now: Duration) -> Vec<(ReplicaId, usize)> {
+        let mut active = Vec::from_iter(ids.iter().filter_map(|id| {
+            let replica = self.replicas.get(id)?;
+            let resync = replica.resync.as_ref()?;
+            let chunk_count = resync.count_chunks(now);
+            (chunk_count > 0 || (replica.has_controller(now) && resync.is_ready(now)))
+                .then(|| (replica.get_resync_priority(), *id, chunk_count))
+        }));
+        active.sort_unstable();
+        active.into_iter().map(|(_, id, chunk_count)| (id, chunk_count)).collect()
+    }
+
+    /// As [`Self::rank_resyncs`], with at least the first `min_count` of all. With many resyncs, it visits
+    /// all only once in a tick, or when it has used up the shortlist.
+    fn select_resyncs(&mut self, min_count: usize, now: Duration) -> Vec<(ReplicaId, usize)> {
+        let Resyncs { all, shortlist, is_truncated, is_expired } = &self.resyncs;
+        if all.len() > SHORTLIST_LENGTH && !is_expired {
+            let active = self.rank_resyncs(shortlist, now);
+            if active.len() >= min_count || !is_truncated {
+                return active;
+            }
+        }
+        self.resyncs.all.retain(|id| self.replicas.get(id).is_some_and(|it| it.resync.is_some()));
+        let mut active = self.rank_resyncs(&self.resyncs.all, now);
+        let kept_count = active.len().min(min_count + SHORTLIST_LENGTH);
+        let omitted = active.extract_if(kept_count.., |(_, chunk_count)| *chunk_count == 0);
+        (self.resyncs.is_truncated, self.resyncs.is_expired) = (omitted.count() > 0, false);
+        self.resyncs.shortlist = active.iter().map(|(id, _)| *id).collect();
+        active
+    }
+
     /// Returns the time for which a request waits, if only the throttle holds it back.
     fn admit_chunk_requests(
         &mut self,
@@ -147,22 +210,13 @@ impl<S: Storage> ReplicaSet<S> {
         concurrency: usize,
     ) -> Option<Duration> {
         let now = context.now;
-        self.resyncing.retain(|id| self.replicas.get(id).is_some_and(|it| it.resync.is_some()));
         if self.disk.is_stalled(context) || self.disk.writes.count_chunks() >= 2 * concurrency {
             return None;
         }
-        let resyncs = self.resyncing.iter().filter_map(|id| {
-            let replica = self.replicas.get(id)?;
-            Some((replica, replica.resync.as_ref()?))
-        });
-        let mut running_count: usize = resyncs.clone().map(|(_, it)| it.count_chunks(now)).sum();
-        let active = resyncs.filter(|(replica, resync)| {
-            resync.count_chunks(now) > 0 || (replica.has_controller(now) && resync.is_ready(now))
-        });
+        let targets = self.select_resyncs(concurrency, now);
+        let mut running_count: usize = targets.iter().map(|(_, chunk_count)| chunk_count).sum();
         // One that a more urgent resync displaces gets no further chunk.
-        let mut targets = Vec::from_iter(active.map(|(it, _)| (it.get_resync_priority(), it.id)));
-        targets.sort_unstable();
-        for (_, id) in targets.into_iter().take(concurrency) {
+        for (id, _) in targets.into_iter().take(concurrency) {
             // Each may have one chunk, so that a slow source does not hold up the others.
             while let Some(target) = self.replicas.get_mut(&id).filter(|it| it.has_controller(now))
                 && let Some(resync) = target.resync.as_ref().filter(|it| it.is_ready(now))

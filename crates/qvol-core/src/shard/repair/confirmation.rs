@@ -112,8 +112,6 @@ pub(crate) struct Confirmer {
     last_replica: ReplicaId,
     /// Cleared until the next tick once no replica has work.
     may_have_work: bool,
-    /// The disk's `record_change_count` when no replica last had an unconfirmed block.
-    finished_change_count: Option<u64>,
     /// Of the passes.
     budget: ByteBudget,
     /// They have timed out, and not answered since. They are still asked, but no check waits for them.
@@ -150,8 +148,11 @@ fn decide_block(own: &BlockRun, testimonies: &[Testimony], has_retained: bool) -
 }
 
 impl Confirmer {
-    pub fn tick(&mut self, record_change_count: u64) {
-        self.may_have_work = self.finished_change_count != Some(record_change_count);
+    pub fn tick(&mut self, has_unconfirmed_blocks: bool) {
+        self.may_have_work = has_unconfirmed_blocks;
+        if !has_unconfirmed_blocks && self.running.is_none() {
+            self.silent_voters.clear();
+        }
     }
 
     pub fn advance(
@@ -177,14 +178,13 @@ impl Confirmer {
             !replica.record.unconfirmed_blocks.is_empty() && replica.has_controller(now)
         }));
         if candidates.is_empty() {
-            let is_finished = replicas.values().all(|it| it.record.unconfirmed_blocks.is_empty());
-            self.finished_change_count = is_finished.then_some(disk.record_change_count);
             return self.silent_voters.clear();
         }
         candidates.sort_by_key(|replica| {
             (
                 replica.repair.confirmation.unchecked_blocks.is_empty(),
                 replica.id <= self.last_replica,
+                replica.id,
             )
         });
         let next = candidates.into_iter().find_map(|replica| {

@@ -311,14 +311,14 @@ impl Importer {
 
     /// Takes a [`crate::ReplicaReply::ImportTurn`] from `peer`.
     pub fn handle_turn(&mut self, replicas: &mut Replicas, peer: ReplicaAddress, has_passed: bool) {
-        for replica in replicas.values_mut().filter(|it| it.record.volume == peer.volume) {
+        replicas.update_volume(peer.volume, |replica| {
             if replica.list_import_predecessors().any(|it| it.replica == peer.replica) {
                 replica.import.asked_at.remove(&peer.replica);
                 replica.import.finished_peers.extend(has_passed.then_some(peer.replica));
             } else if replica.find_last_importer().is_some_and(|it| it.replica == peer.replica) {
                 replica.import.waiting_successor = (!has_passed).then_some(peer.replica);
             }
-        }
+        });
         self.may_have_work |= has_passed && !self.is_finished;
     }
 

@@ -94,8 +94,8 @@ impl Resync {
     }
 
     /// Returns the size limit of the chunk `token`, if that is in flight.
-    pub fn get_requested_bytes(&mut self, token: u64) -> Option<u32> {
-        self.ranges.find_chunk(token).map(|chunk| chunk.max_bytes)
+    pub fn get_requested_bytes(&self, token: u64) -> Option<u32> {
+        self.ranges.get_chunk(token).map(|chunk| chunk.max_bytes)
     }
 
     pub fn get_status(&self, now: Duration) -> ResyncStatus {

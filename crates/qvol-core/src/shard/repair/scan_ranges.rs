@@ -98,6 +98,10 @@ impl ScanRanges {
         self.ranges.iter_mut().find(|it| it.chunk.as_ref().is_some_and(|it| it.token == token))
     }
 
+    pub fn get_chunk(&self, token: u64) -> Option<&Chunk> {
+        self.ranges.iter().filter_map(|range| range.chunk.as_ref()).find(|it| it.token == token)
+    }
+
     pub fn find_chunk(&mut self, token: u64) -> Option<&mut Chunk> {
         self.find_range(token)?.chunk.as_mut()
     }

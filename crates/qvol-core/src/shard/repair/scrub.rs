@@ -480,7 +480,9 @@ impl Scrubber {
     /// Scrubs the blocks that are known to be corrupt, which asks the controller to repair them, and
     /// compares each replica that may hold writes which a rollback took.
     pub fn request_rechecks(&mut self, context: &Context, replicas: &mut Replicas) {
-        for replica in replicas.values_mut().filter(|replica| replica.has_controller(context.now)) {
+        let has_work =
+            |it: &Replica| !it.record.corrupt_blocks.is_empty() || it.doubt.needs_comparison();
+        for replica in replicas.select_mut(|it| has_work(it) && it.has_controller(context.now)) {
             if !self.has_requested_job(replica.id) && replica.try_recheck(context.now) {
                 for blocks in replica.record.corrupt_blocks.iter() {
                     self.request_blocks(replica.id, blocks.clone());

@@ -114,7 +114,7 @@ impl Cohorts {
     }
 }
 
-pub(crate) fn list_occupied_cohorts(replicas: &Replicas) -> BTreeSet<CohortId> {
+fn list_occupied_cohorts(replicas: &Replicas) -> BTreeSet<CohortId> {
     // `collect` would sort one item for each replica, although they share a few cohorts.
     let mut cohorts = BTreeSet::new();
     cohorts.extend(replicas.values().map(|replica| replica.record.cohort));
@@ -138,16 +138,12 @@ impl<S: Storage> Disk<S> {
     ///
     /// Its votes would disqualify an existing cohort on every other copy of the disk. So it joins one
     /// only if a vote of this boot has done that already, or if the disk has too many.
-    pub fn choose_cohort(&mut self, context: &mut Context, replicas: &Replicas) -> CohortId {
-        let intact =
-            replicas.values().filter(|it| it.is_intact() && it.get_foreign_node(context).is_none());
-        let intact = BTreeSet::from_iter(intact.map(|replica| replica.record.cohort));
-        let joinable = intact.iter().filter(|cohort| {
-            self.cohorts.voters.contains(cohort) || intact.len() >= MAX_INTACT_COHORT_COUNT
-        });
-        let latest =
-            joinable.max_by_key(|it| self.cohorts.get_stamp(**it).map(|it| it.get_order()));
-        latest.copied().unwrap_or_else(|| self.get_or_create_cohort(context, replicas))
+    pub fn choose_cohort(&mut self, context: &mut Context, replicas: &mut Replicas) -> CohortId {
+        let intact = replicas.update_totals(context, self).intact_cohorts.list_keys();
+        let has_too_many = intact.len() >= MAX_INTACT_COHORT_COUNT;
+        let joinable = intact.filter(|it| has_too_many || self.cohorts.voters.contains(it));
+        let latest = joinable.max_by_key(|it| self.cohorts.get_stamp(*it).map(|it| it.get_order()));
+        latest.unwrap_or_else(|| self.get_or_create_cohort(context, replicas))
     }
 
     /// Returns the cohort that this process has created.

@@ -81,6 +81,10 @@ impl Doubt {
         self.needs_comparison = true;
     }
 
+    pub fn needs_comparison(&self) -> bool {
+        self.needs_comparison
+    }
+
     pub fn take_comparison_request(&mut self) -> bool {
         std::mem::take(&mut self.needs_comparison)
     }

@@ -4,8 +4,10 @@
 
 **Symptom.** `volume delete` says "it is attached on 8cd140db0c85334a", an id that `host list` lacks. `volume show` has the host's name.
 
-**Cause,** from reading. The refusal looks the id up among the catalog's hosts, which include no frontend.
+**Cause.** The controller looks the id up among the catalog's hosts, which include no frontend.
 
-**Open.** No fix was tried. Proposed: use the name that `volume show` prints.
+**Fix.** The node that passes a command's refusal on asks the frontend's rendezvous hosts for its name, as `volume show` does. They learn it within 2 s of its start.
 
-**Test.** `misleading_reports.refusal_names_frontend_host`, an expected failure.
+**Cost.** Such a refusal takes up to 200 ms longer.
+
+**Test.** `misleading_reports.refusal_names_frontend_host`.

@@ -1,12 +1,18 @@
-# Status calls a briefly paused host down, and is slow on a large fleet
+# Status called a briefly paused host down, and advised irreversible commands
 
 **Found by** an independent model-run test on 496 machines. The advice was reproduced on one.
 
-**Symptom.** After a pause of 1 s, status says that a guest "has no I/O, because its node is down", and offers `volume handover`. It can offer `volume recover` for a volume that has been unavailable for seconds.
-In the fleet, it listed 16 running hosts as unreachable, took up to 3.5 s, and stalled the answering host's guests for up to 1 s.
+**Symptom.** After a pause of 1 s, status said that a guest "has no I/O, because its node is down", and offered `volume handover`. It offered `volume recover` and `delete --without-majority`
+for a volume that had been unavailable for 0 s. In the fleet, it reported 16 running hosts and 290 guests in this way.
 
-**Cause.** The survey ends after 1 s, or 200 ms after nine hosts in ten have answered. `writer_reports.rs` takes that silence as proof, and `diagnosis.rs` offers `recover` at any age. The survey's replies pass through the gateway's thread, which also serves guests.
+**Cause.** A missed survey counted as proof. And the survey ended 200 ms after nine hosts in ten had answered.
 
-**Open.** No fix was tried. Proposed: say "did not answer", offer those commands only after a minimum age, and decode the replies on another thread.
+**Fix.** A host is alive, down or unknown (`liveness.rs`). It is down only if no controller has heard it for 10 s or, without one, if an election that needs it has failed for that long.
+One witness that hears it overrules the others. The advice needs a host that is down, lost replicas, or an outage of 10 s in which no missing host is heard.
+`recover` also waits for a missing host that is heard. The cut-off of 200 ms is deleted.
 
-**Test.** `misleading_reports.guest_host_pauses` and `two_members_pause`, expected failures. The delays need hundreds of machines, as with `benchmarks/fleet`.
+`state: unreachable` still means "did not answer". A new value there would fail in the command line of 0.3.0, and scripts would take it for "up".
+
+**Cost.** A real failure gets that advice 10 s later. A host that shares no volume with a running one is never down, so a guest there is reported without the advice.
+
+**Tests.** `misleading_reports.guest_host_pauses` and `two_members_pause`, and `liveness.rs` in `qvol-admin`.

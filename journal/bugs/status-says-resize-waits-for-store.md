@@ -6,9 +6,9 @@
 
 **Cause.** The text in `diagnosis.rs` does not match what the commands do.
 
-**Open.** No fix was tried. Proposed: say that creates and drains fail.
+**Fix.** It says that drains and creates of chosen names fail.
 
-**Test.** `misleading_reports.resize_without_store`, an expected failure.
+**Test.** `misleading_reports.resize_without_store`.
 
 These were seen once or twice on 011c162, were not checked again, and have no test:
 

@@ -276,7 +276,7 @@ function renderRacks({ hosts }) {
   const racks = [...Map.groupBy(sorted, (host) => host.rack)].map(([rack, members]) => {
     const downCount = members.filter((host) => host.state === "unreachable").length;
     const heading = createElement("h3", "", rack || "No rack label");
-    if (downCount) heading.append(" ", createElement("span", "severity critical", `${downCount} down`));
+    if (downCount) heading.append(" ", createElement("span", "severity critical", `${downCount} unreachable`));
     const tiles = members.map((host) => createHostTile(host, isCompact));
     return createElement("div", "rack", heading, createElement("ul", "", ...tiles));
   });

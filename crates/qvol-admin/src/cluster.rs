@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     pin::pin,
-    sync::{Arc, Mutex, PoisonError, Weak},
+    sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
     time::Duration,
 };
 
@@ -11,30 +11,30 @@ use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use qvol_catalog::{Catalog, StoreState};
 use qvol_core::{
     Call, CallError, CallResult, CatalogCopy, HostCall, HostStatus, NodeClient, NodeId, Reply,
-    compute_name_hash,
+    StatusScope, compute_name_hash,
 };
 use tokio::{
     sync::{OnceCell, Semaphore},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
-    ApiError, ApiResult, BroadcastReport, HostFailure, survey::Survey,
-    surveyed_volume::SurveyedVolume,
+    ApiError, ApiResult, BroadcastReport, HostFailure, Liveness, liveness::Witnesses,
+    survey::Survey, surveyed_volume::SurveyedVolume,
 };
 
-/// A host that has not answered by then is unreachable. Leaves room for `qvol status` to finish
+/// A host that has not answered by then is unreachable, which does not show that it is down. Leaves room for `qvol status` to finish
 /// within 2 s.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A survey outlasts [`STATUS_TIMEOUT`] while answers arrive at most this far apart: the delay is
 /// then this node's own, such as a TLS handshake with each of hundreds of hosts.
 const SURVEY_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
-/// Once nine hosts in ten have answered, the rest are probably down. To end by this time, the survey
-/// shortens its idle timeout as far as [`MIN_IDLE_TIMEOUT`].
-const TARGET_SURVEY_DURATION: Duration = Duration::from_millis(1600);
-const MIN_IDLE_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a report waits for a host that is known to be down, in case it has just returned.
+const DOWN_HOST_TIMEOUT: Duration = Duration::from_millis(500);
+/// The resolution of those timeouts.
+const CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_SURVEY_DURATION: Duration = Duration::from_secs(4);
-/// How many hosts a survey dials and hears at once. The gateway does that work between its guests' requests.
+/// How many hosts a survey asks at once. The gateway makes their handshakes between its guests' requests.
 const MIN_WINDOW: usize = 16;
 /// A silent host leaves the window after this time.
 const WINDOW_TIMEOUT: Duration = Duration::from_millis(125);
@@ -58,6 +58,35 @@ pub enum Coverage {
     Majority,
 }
 
+/// Which hosts a survey of all hosts waits for until its timeout.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Awaited {
+    AllHosts,
+    /// For a report, which no command acts on.
+    HostsNotDown,
+}
+
+#[derive(Clone, Copy)]
+struct ProgressTimes {
+    /// When the latest host was first asked.
+    last_start: Instant,
+    /// Each page of a status counts.
+    last_reply: Instant,
+}
+
+struct Progress(Mutex<ProgressTimes>);
+
+impl Progress {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self(Mutex::new(ProgressTimes { last_start: now, last_reply: now }))
+    }
+
+    fn lock_times(&self) -> MutexGuard<'_, ProgressTimes> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 pub struct Cluster {
     pub node: Arc<dyn NodeClient>,
     /// Only its health is read.
@@ -66,8 +95,8 @@ pub struct Cluster {
     pub survey_permits: Semaphore,
     /// Leaves some of `survey_permits` to the commands that ask only a few hosts.
     pub full_survey_permits: Semaphore,
-    /// The survey of all hosts that has not started yet, if a request waits for one.
-    pub next_survey: Mutex<Weak<OnceCell<Survey>>>,
+    /// By [`Awaited`], the survey of all hosts that has not started yet, if a request waits for one.
+    pub next_surveys: [Mutex<Weak<OnceCell<Survey>>>; 2],
 }
 
 impl Cluster {
@@ -101,7 +130,8 @@ impl Cluster {
     }
 
     pub async fn get_host_status(&self, node: NodeId) -> Option<HostStatus> {
-        to_host_status(self.call(Call::Host(node, HostCall::GetStatus), STATUS_TIMEOUT).await.ok()?)
+        let call_host = |call| self.call(Call::Host(node, call), STATUS_TIMEOUT);
+        HostStatus::fetch_pages(StatusScope::Full, call_host).await.ok().map(|status| *status)
     }
 
     /// Returns whether one of `nodes` answers within [`DOWN_TIMEOUT`].
@@ -112,10 +142,15 @@ impl Cluster {
             .await
     }
 
+    pub async fn survey_all(&self) -> ApiResult<Survey> {
+        self.survey_all_with(Awaited::AllHosts).await
+    }
+
     /// Asks every known host for its status. Concurrent callers share a survey, but never one that
     /// started before their call.
-    pub async fn survey_all(&self) -> ApiResult<Survey> {
-        let lock_next = || self.next_survey.lock().unwrap_or_else(PoisonError::into_inner);
+    pub async fn survey_all_with(&self, awaited: Awaited) -> ApiResult<Survey> {
+        let lock_next =
+            || self.next_surveys[awaited as usize].lock().unwrap_or_else(PoisonError::into_inner);
         let shared = {
             let mut next = lock_next();
             let shared = next.upgrade().unwrap_or_default();
@@ -127,7 +162,7 @@ impl Cluster {
             *lock_next() = Weak::new();
             let catalog = self.get_catalog().await?;
             let nodes: Vec<NodeId> = catalog.hosts.keys().copied().collect();
-            ApiResult::Ok(self.survey_hosts(catalog, &nodes).await)
+            ApiResult::Ok(self.survey_hosts_with(catalog, &nodes, awaited).await)
         };
         shared.get_or_try_init(run_survey).await?;
         Ok(Arc::unwrap_or_clone(shared).into_inner().expect("the survey has ended"))
@@ -135,9 +170,29 @@ impl Cluster {
 
     /// The configs in the answers have no events.
     pub async fn survey_hosts(&self, catalog: CatalogCopy, nodes: &[NodeId]) -> Survey {
-        let replies = self.ask_hosts(nodes, HostCall::GetBriefStatus).await.into_iter();
-        let answers = replies.filter_map(|(node, reply)| Some((node, to_host_status(reply)?)));
-        self.build_survey(catalog, answers.collect())
+        self.survey_hosts_with(catalog, nodes, Awaited::AllHosts).await
+    }
+
+    async fn survey_hosts_with(
+        &self,
+        catalog: CatalogCopy,
+        nodes: &[NodeId],
+        awaited: Awaited,
+    ) -> Survey {
+        let progress = &Progress::new();
+        let ask_host = |node| async move {
+            let call_host = move |call| self.call_in_survey(node, call, progress);
+            HostStatus::fetch_pages(StatusScope::Brief, call_host).await.map(|status| *status)
+        };
+        let is_sufficient = |answers: &BTreeMap<NodeId, HostStatus>| {
+            awaited == Awaited::HostsNotDown && {
+                let witnesses = Witnesses::new(answers);
+                let mut missing = nodes.iter().filter(|node| !answers.contains_key(node));
+                missing.all(|node| witnesses.get_liveness(*node) == Liveness::Down)
+            }
+        };
+        let answers = self.collect_answers(nodes, progress, ask_host, is_sufficient).await;
+        self.build_survey(catalog, answers)
     }
 
     fn build_survey(&self, catalog: CatalogCopy, answers: BTreeMap<NodeId, HostStatus>) -> Survey {
@@ -152,35 +207,60 @@ impl Cluster {
 
     /// Returns the replies of the `nodes` that answer in time.
     pub async fn ask_hosts(&self, nodes: &[NodeId], call: HostCall) -> BTreeMap<NodeId, Reply> {
+        let progress = Progress::new();
+        let ask_host = |node| self.call_in_survey(node, call.clone(), &progress);
+        self.collect_answers(nodes, &progress, ask_host, |_| false).await
+    }
+
+    async fn call_in_survey(
+        &self,
+        node: NodeId,
+        call: HostCall,
+        progress: &Progress,
+    ) -> CallResult {
+        let reply = self.call(Call::Host(node, call), MAX_SURVEY_DURATION).await?;
+        progress.lock_times().last_reply = Instant::now();
+        Ok(reply)
+    }
+
+    /// From [`DOWN_HOST_TIMEOUT`] after its last request, the survey ends early if `is_sufficient`.
+    async fn collect_answers<T, F: Future<Output = Result<T, CallError>>>(
+        &self,
+        nodes: &[NodeId],
+        progress: &Progress,
+        ask_host: impl Fn(NodeId) -> F,
+        is_sufficient: impl Fn(&BTreeMap<NodeId, T>) -> bool,
+    ) -> BTreeMap<NodeId, T> {
         let _permit = self.survey_permits.acquire().await;
+        progress.lock_times().last_start = Instant::now();
         let window = Semaphore::new(MIN_WINDOW.max(nodes.len() / MAX_WINDOW_COUNT));
-        let last_start = Mutex::new(Instant::now());
-        let get_last_start = || *last_start.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut pending = FuturesUnordered::from_iter(nodes.iter().map(async |&node| {
-            let permit = window.acquire().await;
-            *last_start.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
-            let mut reply = pin!(self.call(Call::Host(node, call.clone()), MAX_SURVEY_DURATION));
-            let early_result = tokio::time::timeout(WINDOW_TIMEOUT, &mut reply).await;
-            drop(permit);
-            (node, if let Ok(result) = early_result { result } else { reply.await })
+        let mut pending = FuturesUnordered::from_iter(nodes.iter().map(|&node| {
+            let (window, answer) = (&window, ask_host(node));
+            async move {
+                let permit = window.acquire().await;
+                progress.lock_times().last_start = Instant::now();
+                let mut answer = pin!(timeout(MAX_SURVEY_DURATION, answer));
+                let early_result = timeout(WINDOW_TIMEOUT, &mut answer).await;
+                drop(permit);
+                (node, if let Ok(result) = early_result { result } else { answer.await })
+            }
         }));
         let mut answers = BTreeMap::new();
-        let mut idle_deadline = Instant::now();
         loop {
-            let deadline = idle_deadline.max(get_last_start() + STATUS_TIMEOUT);
-            match timeout_at(deadline, pending.next()).await {
-                Ok(Some((node, Ok(reply)))) => {
-                    answers.insert(node, reply);
-                    let now = Instant::now();
-                    idle_deadline = now + SURVEY_IDLE_TIMEOUT;
-                    if pending.len() * 10 <= nodes.len() {
-                        let target = get_last_start() + TARGET_SURVEY_DURATION;
-                        idle_deadline = idle_deadline.min(target.max(now + MIN_IDLE_TIMEOUT));
+            match timeout(CHECK_INTERVAL, pending.next()).await {
+                Ok(Some((node, Ok(Ok(answer))))) => drop(answers.insert(node, answer)),
+                Ok(Some(_)) => {}
+                Ok(None) => return answers,
+                Err(_) => {
+                    let ProgressTimes { last_start, last_reply } = *progress.lock_times();
+                    let is_over = last_start.elapsed() >= STATUS_TIMEOUT
+                        && last_reply.elapsed() >= SURVEY_IDLE_TIMEOUT;
+                    if is_over
+                        || (last_start.elapsed() >= DOWN_HOST_TIMEOUT && is_sufficient(&answers))
+                    {
+                        return answers;
                     }
                 }
-                Ok(Some(_)) => {}
-                Err(_) if deadline < get_last_start() + STATUS_TIMEOUT => {}
-                Ok(None) | Err(_) => return answers,
             }
         }
     }

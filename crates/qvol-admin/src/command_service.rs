@@ -132,16 +132,21 @@ impl CommandTarget for Service {
             }
         };
         let command = Command { id: *id, expected_version, action };
-        if !matches!(command.action, CommandAction::Delete(_) | CommandAction::FenceWriter) {
-            return self
-                .call_for_outcome(Call::Volume(location, VolumeCall::Command(command)))
-                .await;
+        let mut report =
+            if matches!(command.action, CommandAction::Delete(_) | CommandAction::FenceWriter) {
+                let operation =
+                    Operation::SendDeleteCommand { name: name.into(), location, command };
+                match self.execute_operation(operation).await? {
+                    OperationReply::Outcome(outcome) => outcome.into(),
+                    reply => unreachable!("SendDeleteCommand returned {reply:?}"),
+                }
+            } else {
+                self.call_for_outcome(Call::Volume(location, VolumeCall::Command(command))).await?
+            };
+        if let Some(refusal) = &mut report.refusal {
+            self.cluster.insert_frontend_names(refusal).await;
         }
-        let operation = Operation::SendDeleteCommand { name: name.into(), location, command };
-        match self.execute_operation(operation).await? {
-            OperationReply::Outcome(outcome) => Ok(outcome.into()),
-            reply => unreachable!("SendDeleteCommand returned {reply:?}"),
-        }
+        Ok(report)
     }
 
     async fn cancel_create(&self, name: &str) -> ApiResult<()> {

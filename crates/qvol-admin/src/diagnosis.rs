@@ -12,6 +12,7 @@ use qvol_core::{
 };
 
 use crate::{
+    liveness::Witnesses,
     paths::PathFaults,
     problem_groups::{FailedRacks, list_root_defects},
     survey::Survey,
@@ -38,7 +39,7 @@ pub fn build_status(
     }
     let mut counts = VolumeCounts { total: current.len(), ..VolumeCounts::default() };
     let mut resyncs = Vec::new();
-    let frontends = survey.list_frontends();
+    let (frontends, witnesses) = (survey.list_frontends(), Witnesses::new(&survey.answers));
     let recovered_names = names::list_recovered_names(&volumes);
     for surveyed in &current {
         let volume = &surveyed.report;
@@ -62,7 +63,8 @@ pub fn build_status(
         names::add_deletion_advice(&mut volume_problems, surveyed, &recovered_names);
         mixed_versions::advise_upgrade(survey, surveyed, &mut volume_problems);
         problems.extend(volume_problems);
-        problems.extend(writer_reports::diagnose_guest_node(survey, &frontends, surveyed));
+        problems
+            .extend(writer_reports::diagnose_guest_node(survey, &frontends, &witnesses, surveyed));
     }
     problems.extend(survey.answers.values().flat_map(diagnose_node));
     problems.extend(hosts.iter().filter_map(|host| diagnose_drain(host, &hosts)));
@@ -243,6 +245,9 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
                     "check the load of {node}, wait for replace_delay, or run \
                      `qvol volume move {name} --from {node}`"
                 ),
+                (Some(node), _) if list_nodes(ReplicaReport::may_be_late).contains(node) => {
+                    format!("repeat the command; if it lasts, check the node and network of {node}")
+                }
                 (Some(node), _) => format!(
                     "start {node}, wait for replace_delay, or run \
                      `qvol volume move {name} --from {node}`"
@@ -265,18 +270,22 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
             )
         }
         VolumeState::Unavailable => {
+            let add_recovery = |action: String, condition| match volume.is_outage_confirmed() {
+                true => format!("{action}; {condition}, run {recover}"),
+                false => format!("{action}; the outage may be only a pause, so repeat the command"),
+            };
             let action = if !misplaced.is_empty() {
                 format!("return the data directory of {} to that host", misplaced.join(" or "))
             } else if !without_disk.is_empty() {
                 let silent = unreachable.iter().filter(|node| !without_disk.contains(node));
-                format!(
-                    "check the data and state disks of {}{}; only if their data is gone for good, \
-                     run {recover}",
+                let action = format!(
+                    "check the data and state disks of {}{}",
                     without_disk.join(" and "),
                     silent.map(|node| format!(", or start {node}")).collect::<String>()
-                )
+                );
+                add_recovery(action, "only if their data is gone for good")
             } else if !unreachable.is_empty() {
-                format!("start {}; if gone for good, run {recover}", unreachable.join(" or "))
+                add_recovery(format!("start {}", unreachable.join(" or ")), "if gone for good")
             } else if !full.is_empty() {
                 format!("free space on {}", full.join(" or "))
             } else if volume.replicas.iter().any(|r| r.fault == Some(ReplicaFault::Diverged)) {
@@ -323,6 +332,7 @@ pub fn describe_defect(replica: &ReplicaReport) -> Option<String> {
         (None, ReplicaState::Unreachable | ReplicaState::Stale, _) if replica.is_slow => {
             "is slow, not dead"
         }
+        (None, ..) if replica.may_be_late() => "is unreachable or late",
         (None, ReplicaState::Unreachable, _) => "is unreachable",
         (None, ..) if replica.lacks_image => "is waiting for its image",
         (None, _, ReplicaRole::Learner) => "is receiving a new replica",
@@ -390,6 +400,14 @@ fn diagnose_host(host: &HostReport) -> Option<Problem> {
             ProblemKind::HostSlow,
             "slow, not dead: it answers only now and then, or much later than other hosts".into(),
             format!("check its CPU, memory, disk and network, or run `qvol host drain {name}`"),
+        ),
+        HostState::Unreachable if host.liveness != Liveness::Down => (
+            ProblemKind::HostUnreachable,
+            format!(
+                "no answer from {} in time, but no peer reports a lasting silence",
+                host.peer_address
+            ),
+            "repeat the command; if it lasts, check its node, load and network".into(),
         ),
         HostState::Unreachable => (
             ProblemKind::HostUnreachable,
@@ -567,7 +585,7 @@ fn diagnose_store(store: &StoreReport) -> Option<Problem> {
             "store".into(),
             store.error.clone().unwrap_or_else(|| "no answer yet".into()),
             format!(
-                "repair {}; volumes serve, but create, resize, delete and drain wait",
+                "repair {}; volumes serve, but drains and creates of chosen names fail",
                 store.kind
             ),
         )

@@ -1,9 +1,14 @@
 //! The `qvol attach` processes, as their rendezvous hosts report them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use qvol_core::{Call, HostCall, NodeId, Reply, ReportedFrontend, list_rendezvous_hosts};
+use qvol_core::{
+    Call, CatalogCopy, HostCall, NodeId, Reply, ReportedFrontend, list_rendezvous_hosts,
+};
 
 use crate::{cluster::Cluster, survey::Survey, surveyed_volume::SurveyedVolume};
 
@@ -40,16 +45,41 @@ impl Cluster {
         let unknown = records
             .map(|record| record.session.frontend)
             .filter(|id| id.is_frontend() && !known.contains_key(id));
-        let nodes =
-            BTreeMap::from_iter(unknown.map(|id| (id, list_rendezvous_hosts(&survey.catalog, id))));
-        if nodes.is_empty() {
+        let unknown = BTreeSet::from_iter(unknown);
+        if unknown.is_empty() {
             return volume;
         }
-        let lookups = nodes.values().map(async |nodes| {
+        let frontends = self.fetch_frontends(&survey.catalog, unknown).await;
+        if let Some(host) = survey.answers.values_mut().next() {
+            host.frontends.extend(frontends);
+        }
+        let mut volumes = survey.find_volumes(&volume.report.name).into_iter();
+        volumes.find(|it| it.report.id == volume.report.id).unwrap_or(volume)
+    }
+
+    /// Replaces the frontends' ids in a controller's `refusal`. Only their rendezvous hosts know the names.
+    pub async fn insert_frontend_names(&self, refusal: &mut String) {
+        let words = refusal.split(|character: char| !character.is_ascii_hexdigit());
+        let ids = words.filter_map(|word| word.parse().ok()).filter(|id: &NodeId| id.is_frontend());
+        let ids = BTreeSet::from_iter(ids);
+        let Ok(catalog) = self.get_catalog().await else { return };
+        for ReportedFrontend { id, status, .. } in self.fetch_frontends(&catalog, ids).await {
+            *refusal = refusal.replace(&id.to_string(), &status.instance);
+        }
+    }
+
+    /// Returns all frontends of the first rendezvous host of each of `ids` that answers.
+    async fn fetch_frontends(
+        &self,
+        catalog: &CatalogCopy,
+        ids: BTreeSet<NodeId>,
+    ) -> Vec<ReportedFrontend> {
+        let lookups = ids.into_iter().map(async |id| {
             // No volume has this name, so the status lists none.
             let call = |node| Call::Host(node, HostCall::GetNamedStatus(String::new()));
+            let nodes = list_rendezvous_hosts(catalog, id).into_iter();
             let mut replies = FuturesUnordered::from_iter(
-                nodes.iter().map(|it| self.call(call(*it), LOOKUP_TIMEOUT)),
+                nodes.map(|node| self.call(call(node), LOOKUP_TIMEOUT)),
             );
             while let Some(reply) = replies.next().await {
                 if let Ok(Reply::Host(status)) = reply {
@@ -58,11 +88,6 @@ impl Cluster {
             }
             Vec::new()
         });
-        let frontends = futures_util::future::join_all(lookups).await.concat();
-        if let Some(host) = survey.answers.values_mut().next() {
-            host.frontends.extend(frontends);
-        }
-        let mut volumes = survey.find_volumes(&volume.report.name).into_iter();
-        volumes.find(|it| it.report.id == volume.report.id).unwrap_or(volume)
+        futures_util::future::join_all(lookups).await.concat()
     }
 }

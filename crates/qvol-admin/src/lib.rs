@@ -24,6 +24,7 @@ mod imports;
 mod intents;
 mod latency;
 mod listener;
+mod liveness;
 mod maintenance;
 mod metrics;
 mod mixed_versions;

@@ -155,6 +155,7 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
     let find_blocker = |volume: &SurveyedVolume| {
         find_blocker(volume, &stopping, &paths, has_synced)
             .or_else(|| find_unconfirmed_blocker(&survey, volume, &nodes))
+            .or_else(|| find_corruption_blocker(volume, &nodes))
     };
     let mut blocked =
         Vec::from_iter(affected.into_iter().filter_map(|it| Some((it, find_blocker(it)?))));
@@ -278,6 +279,24 @@ fn find_blocker(
         }
     };
     Some(StopBlocker { volume: report.name.clone(), cause })
+}
+
+/// If each remaining voter has a corrupt block, it may be the same one. Only a voter without any is
+/// known to repair it, so a block that is corrupt everywhere does not block the stop for ever.
+fn find_corruption_blocker(volume: &SurveyedVolume, stopping: &[NodeId]) -> Option<StopBlocker> {
+    let replicas = volume.location.nodes.iter().zip(&volume.report.replicas);
+    let (stopped, remaining): (Vec<_>, Vec<_>) = replicas
+        .filter(|(_, it)| it.role == ReplicaRole::Voter && it.state == ReplicaState::Complete)
+        .filter(|(_, it)| !it.has_corrupt_blocks)
+        .partition(|(node, _)| stopping.contains(node));
+    let (_, intact) = stopped.first().filter(|_| remaining.is_empty())?;
+    Some(StopBlocker {
+        volume: volume.report.name.clone(),
+        cause: format!(
+            "{} may have the only intact copy of a block until it is repaired",
+            intact.node
+        ),
+    })
 }
 
 /// A read of an unconfirmed block compares first-hand copies, so it may need any voter that still runs.

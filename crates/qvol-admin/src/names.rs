@@ -159,7 +159,8 @@ pub(crate) fn add_deletion_advice(
     use ProblemKind::{VolumeUnavailable, VolumeUnknown};
     let outages =
         problems.iter_mut().filter(|it| matches!(it.kind, VolumeUnavailable | VolumeUnknown));
-    for Problem { action, .. } in outages.filter(|_| !volume.is_serving()) {
+    let is_confirmed = || !volume.is_serving() && volume.report.is_outage_confirmed();
+    for Problem { action, .. } in outages.filter(|_| is_confirmed()) {
         let command = format_delete_command(volume);
         *action = match recovered_names.get(&volume.location.volume) {
             Some(name) => format!(

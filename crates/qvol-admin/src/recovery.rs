@@ -104,7 +104,8 @@ impl Service {
     async fn survey_outage(&self, selector: &VolumeSelector) -> ApiResult<Survey> {
         let survey = self.cluster.survey_all().await?;
         let Ok(volume) = survey.select_volume(selector) else { return Ok(survey) };
-        let is_lasting = volume.report.state_age_seconds >= Some(DOWN_TIMEOUT.as_secs());
+        let is_lasting = volume.report.state_age_seconds >= Some(DOWN_TIMEOUT.as_secs())
+            && !volume.report.has_late_host();
         let silent = volume.list_possible_hosts().filter(|node| {
             survey.catalog.hosts.contains_key(node) && !survey.answers.contains_key(node)
         });

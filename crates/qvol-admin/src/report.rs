@@ -72,7 +72,20 @@ pub enum HostState {
     Up,
     Draining,
     Full,
+    /// It did not answer this node in time. `liveness` says whether it is down.
     Unreachable,
+}
+
+/// Whether a host's node runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Liveness {
+    /// It has answered, or a host that has answered still hears it.
+    Alive,
+    /// None of the hosts that share a volume with it has heard it for 10 s.
+    Down,
+    #[default]
+    Unknown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -81,6 +94,8 @@ pub struct HostReport {
     /// Empty if the host has no rack label.
     pub rack: String,
     pub state: HostState,
+    #[serde(default)]
+    pub liveness: Liveness,
     pub is_draining: bool,
     /// The version of its binary. Empty for a release before 0.3.0.
     #[serde(default)]
@@ -305,6 +320,9 @@ pub struct ReplicaReport {
     pub role: ReplicaRole,
     pub state: ReplicaState,
     pub fault: Option<ReplicaFault>,
+    /// That of its host.
+    #[serde(default)]
+    pub liveness: Liveness,
     /// Its host is alive, and answers only now and then or much later than the others.
     #[serde(default)]
     pub is_slow: bool,
@@ -314,6 +332,9 @@ pub struct ReplicaReport {
     /// It is unreachable although its host answers: its disk is not open or hangs, or its marker cannot be saved.
     #[serde(default)]
     pub is_disk_unavailable: bool,
+    /// It knows of a corrupt or unconfirmed block that is not durably repaired.
+    #[serde(default)]
+    pub has_corrupt_blocks: bool,
     /// The volume is a clone, and this disk has no whole copy of its image yet.
     #[serde(default)]
     pub lacks_image: bool,

@@ -55,7 +55,8 @@ pub fn diagnose_isolation(node: &str, hosts: &[HostReport]) -> Option<Problem> {
         Problem::new(
             ProblemKind::NodeIsolated,
             format!("host {node}"),
-            "it reaches no other host, so those that it reports as down may be running".into(),
+            "it reaches no other host, so those that it reports as unreachable may be running"
+                .into(),
             "if they are, check its network, its clock and the `seeds` in its config".into(),
         )
     })
@@ -80,7 +81,7 @@ pub fn diagnose_seeds(survey: &Survey, node: &str, seeds: &[Seed]) -> Option<Pro
         Problem::new(
             ProblemKind::NoLiveSeed,
             format!("host {node}"),
-            "each of its `seeds` is removed, draining or down, so a new host or a command may not find the cluster".into(),
+            "each of its `seeds` is removed, draining or silent, so a new host or a command may not find the cluster".into(),
             "start one, or list hosts that stay in `seeds` on every machine".into(),
         )
     })

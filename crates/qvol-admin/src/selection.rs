@@ -8,6 +8,7 @@ use qvol_core::{
 
 use crate::{
     cluster::{Cluster, Coverage},
+    liveness::Witnesses,
     names::NameGroup,
     survey::Survey,
     surveyed_volume::SurveyedVolume,
@@ -141,7 +142,7 @@ impl Survey {
             if !self.is_deleted(known.volume)
                 && volumes.iter().all(|volume| volume.location.volume != known.volume)
             {
-                volumes.push(self.describe_unknown(name, &known));
+                volumes.push(self.describe_unknown(name, &known, &Witnesses::new(&self.answers)));
             }
         }
         volumes

@@ -44,7 +44,7 @@ pub async fn serve(options: ServerOptions) -> io::Result<()> {
             node: options.node,
             survey_permits: Semaphore::new(MAX_CONCURRENT_SURVEYS),
             full_survey_permits: Semaphore::new(MAX_CONCURRENT_SURVEYS / 2),
-            next_survey: Default::default(),
+            next_surveys: Default::default(),
         },
         catalog: options.catalog,
         get_loop_metrics: options.get_loop_metrics,

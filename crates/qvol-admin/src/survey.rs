@@ -12,6 +12,7 @@ use qvol_core::{
 
 use crate::{
     frontends::Frontends,
+    liveness::Witnesses,
     names::NameGroup,
     surveyed_volume::SurveyedVolume,
     writer_reports::{
@@ -149,7 +150,7 @@ impl Survey {
                 }
             }
         }
-        let frontends = self.list_frontends();
+        let (frontends, witnesses) = (self.list_frontends(), Witnesses::new(&self.answers));
         let mut volumes: Vec<SurveyedVolume> = evidence
             .iter()
             .filter(|(volume, _)| !deleted_volumes.contains(volume))
@@ -161,7 +162,7 @@ impl Survey {
                 !tombstones.contains(volume)
                     || ReplicaStatus::find_undeleted_config(orphans).is_some()
             })
-            .filter_map(|(_, evidence)| self.merge_volume(evidence, &frontends))
+            .filter_map(|(_, evidence)| self.merge_volume(evidence, &frontends, &witnesses))
             .collect();
         volumes.sort_by(|left, right| {
             (&left.report.name, &left.report.id).cmp(&(&right.report.name, &right.report.id))
@@ -181,6 +182,7 @@ impl Survey {
         &self,
         evidence: &Evidence<'_>,
         standalone_frontends: &Frontends<'_>,
+        witnesses: &Witnesses<'_>,
     ) -> Option<SurveyedVolume> {
         let replica_configs = evidence
             .replicas
@@ -193,11 +195,12 @@ impl Survey {
             replica_config.is_none_or(|config| config.version.epoch <= status.config.version.epoch)
         });
         let Some(config) = controller.map(|status| &status.config).or(replica_config) else {
-            return evidence.catalog_entry.map(|(name, entry)| self.describe_unknown(name, entry));
+            let (name, entry) = evidence.catalog_entry?;
+            return Some(self.describe_unknown(name, entry, witnesses));
         };
         let replicas: Vec<ReplicaReport> = config
             .get_members()
-            .map(|member| self.describe_replica(config, member, controller, evidence))
+            .map(|member| self.describe_replica(config, member, controller, evidence, witnesses))
             .collect();
         let location = VolumeLocation::from(&**config);
         let observed_state = match controller {
@@ -298,6 +301,7 @@ impl Survey {
         member: Member,
         controller: Option<&VolumeStatus>,
         Evidence { replicas, misplaced, .. }: &Evidence<'_>,
+        witnesses: &Witnesses<'_>,
     ) -> ReplicaReport {
         let own_status = replicas.iter().find(|status| status.replica == member.replica);
         let member_status = controller
@@ -361,9 +365,11 @@ impl Survey {
             role: if is_voter { ReplicaRole::Voter } else { ReplicaRole::Learner },
             state,
             fault,
+            liveness: witnesses.get_liveness(member.node),
             is_slow: member_status.is_some_and(|status| status.is_slow),
             is_copied: own_status.is_some_and(|it| it.condition == ReplicaCondition::Copied),
             is_disk_unavailable: !has_answered && self.answers.contains_key(&member.node),
+            has_corrupt_blocks: member_status.is_some_and(|status| status.has_corrupt_blocks),
             lacks_image,
             silence_seconds: (member_status.map(|status| status.silence.as_secs()))
                 .filter(|seconds| *seconds > 0 && state == ReplicaState::Unreachable),
@@ -373,17 +379,24 @@ impl Survey {
     }
 
     /// Describes a volume that only the catalog mentions.
-    pub(crate) fn describe_unknown(&self, name: &str, location: &VolumeLocation) -> SurveyedVolume {
+    pub(crate) fn describe_unknown(
+        &self,
+        name: &str,
+        location: &VolumeLocation,
+        witnesses: &Witnesses<'_>,
+    ) -> SurveyedVolume {
         let replicas = location.nodes.iter().map(|node| ReplicaReport {
             node: self.get_name(*node),
             slot: None,
             role: ReplicaRole::Voter,
             state: ReplicaState::Unreachable,
             fault: self.has_listed_replicas(*node).then_some(ReplicaFault::Lost),
+            liveness: witnesses.get_liveness(*node),
             is_slow: false,
             is_copied: false,
             is_disk_unavailable: !self.has_listed_replicas(*node)
                 && self.answers.contains_key(node),
+            has_corrupt_blocks: false,
             lacks_image: false,
             silence_seconds: None,
             allocated_bytes: None,
@@ -452,12 +465,14 @@ impl Survey {
         let replicas = volumes.iter().flat_map(|volume| &volume.report.replicas);
         let slow_hosts: HashSet<&String> =
             replicas.filter(|it| it.is_slow).map(|it| &it.node).collect();
+        let witnesses = Witnesses::new(&self.answers);
         let mut hosts: Vec<HostReport> = (self.catalog.hosts.iter())
             .map(|(node, host)| {
                 let counts = replica_counts.get(node).copied().unwrap_or_default();
                 let is_slow = slow_hosts.contains(&host.name);
                 let is_draining = self.catalog.policy.is_draining(*node);
-                describe_host(host, self.answers.get(node), counts, is_slow, is_draining)
+                let (status, liveness) = (self.answers.get(node), witnesses.get_liveness(*node));
+                describe_host(host, status, liveness, counts, is_slow, is_draining)
             })
             .collect();
         hosts.sort_by(|left, right| (&left.rack, &left.name).cmp(&(&right.rack, &right.name)));
@@ -487,6 +502,7 @@ fn infer_state(
 fn describe_host(
     cached: &HostInfo,
     status: Option<&HostStatus>,
+    liveness: Liveness,
     counts: ReplicaCounts,
     is_slow: bool,
     is_draining: bool,
@@ -501,6 +517,7 @@ fn describe_host(
             Some(_) if is_draining => HostState::Draining,
             Some(_) => HostState::Up,
         },
+        liveness,
         is_draining,
         release: host.release.clone(),
         is_slow,

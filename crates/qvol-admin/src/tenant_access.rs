@@ -13,7 +13,7 @@ use qvol_transport::credentials::Identity;
 
 use crate::{
     api::{Selected, Shared},
-    cluster::{Cluster, Coverage},
+    cluster::{Awaited, Cluster, Coverage},
     survey::Survey,
     *,
 };
@@ -130,9 +130,13 @@ impl Cluster {
         }
     }
 
-    /// Asks every host, and keeps the volumes and images that `scope` may see.
+    /// For a report. Asks every host, and keeps the volumes and images that `scope` may see.
     pub async fn survey_visible(&self, scope: Scope) -> ApiResult<Survey> {
-        let mut survey = self.survey_all().await?;
+        self.survey_visible_with(scope, Awaited::HostsNotDown).await
+    }
+
+    pub async fn survey_visible_with(&self, scope: Scope, awaited: Awaited) -> ApiResult<Survey> {
+        let mut survey = self.survey_all_with(awaited).await?;
         if let Some(tenant) = scope.0 {
             let policy = survey.catalog.policy.clone();
             survey.catalog = CatalogCopy { policy, ..survey.catalog.restrict_to_tenant(tenant) };

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use qvol_catalog::{Operation, OperationReply};
 use qvol_core::{IMPORT_MARKER, TenantId, VolumeSelector};
 
-use crate::{service::Service, tenant_access::Scope, tenant_locks::QuotaPermit, *};
+use crate::{
+    cluster::Awaited, service::Service, tenant_access::Scope, tenant_locks::QuotaPermit, *,
+};
 
 /// `qvol volume import` takes its marker while the volume has one sector.
 const MAX_EXEMPT_MARKER_BYTES: u64 = 512;
@@ -38,7 +40,8 @@ impl Service {
         };
         let (mut sizes, mut snapshot_sizes) = (BTreeMap::new(), BTreeMap::new());
         let mut silent_volumes = Vec::new();
-        for volume in self.cluster.survey_visible(Scope(Some(tenant))).await?.list_volumes() {
+        let survey = self.cluster.survey_visible_with(Scope(Some(tenant)), Awaited::AllHosts);
+        for volume in survey.await?.list_volumes() {
             for snapshot in list_counted_snapshots(&volume.report) {
                 let names = (snapshot.volume.clone(), snapshot.name.clone());
                 *snapshot_sizes.entry(names).or_default() += snapshot.size_bytes;

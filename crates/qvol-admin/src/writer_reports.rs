@@ -5,7 +5,8 @@ use qvol_core::{
 };
 
 use crate::{
-    frontends::{Frontends, MAX_FRONTEND_SILENCE},
+    frontends::Frontends,
+    liveness::{MIN_OUTAGE_DURATION, Witnesses},
     survey::Survey,
     surveyed_volume::SurveyedVolume,
     *,
@@ -76,31 +77,44 @@ pub fn list_migration_blockers(writer: &WriterState) -> impl Iterator<Item = &Cl
 pub fn diagnose_guest_node(
     survey: &Survey,
     frontends: &Frontends<'_>,
+    witnesses: &Witnesses<'_>,
     SurveyedVolume { config, report, .. }: &SurveyedVolume,
 ) -> Option<Problem> {
     let writer = &config.as_ref()?.writer;
     let id =
         writer.holders.last().filter(|it| it.client.name != ClientName::Plain)?.session.frontend;
     let silence = frontends.get(&id).map(|frontend| frontend.silence);
-    // The controller may hear a frontend that this node does not.
-    let is_down = (id.is_frontend() || survey.catalog.hosts.contains_key(&id))
-        && !survey.answers.contains_key(&id)
-        && silence.is_none_or(|silence| silence > MAX_FRONTEND_SILENCE)
-        && !report.frontends.contains(&survey.get_name(id));
-    if !is_down || writer.guest_id.is_none() {
+    if writer.guest_id.is_none() || !(id.is_frontend() || survey.catalog.hosts.contains_key(&id)) {
+        return None;
+    }
+    let is_down = match witnesses.get_liveness(id) {
+        Liveness::Alive => return None,
+        liveness => liveness == Liveness::Down || silence >= Some(MIN_OUTAGE_DURATION),
+    };
+    // The controller has no session of that node, which a guest's disconnection also causes.
+    let is_absent = silence.is_none()
+        && !witnesses.has_witness(id)
+        && report.controller.is_some()
+        && report.has_lasting_state();
+    if !is_down && !is_absent {
         return None;
     }
     let (name, host) = (&report.name, format_frontend(survey, frontends, id));
     let process = if id.is_frontend() { "`qvol attach`" } else { "node" };
-    let problem = Problem::new(
-        ProblemKind::GuestNodeDown,
-        format!("volume {name}"),
-        format!("its guest has no I/O, because its {process} {host} is down"),
-        format!(
-            "start the {process} on {host} or, if the guest is gone too, run `qvol volume handover \
-             {name}` and start it elsewhere"
+    let (cause, action) = match is_down {
+        true => (
+            format!("its guest has no I/O, because its {process} {host} is down"),
+            format!(
+                "start the {process} on {host} or, if the guest is gone too, run `qvol volume \
+                 handover {name}` and start it elsewhere"
+            ),
         ),
-    );
+        false => (
+            format!("its guest is not connected, and its {process} {host} does not answer"),
+            format!("check the {process} and the guest on {host} (runbook: QvolNodeDown)"),
+        ),
+    };
+    let problem = Problem::new(ProblemKind::GuestNodeDown, format!("volume {name}"), cause, action);
     Some(Problem { age_seconds: silence.map(|silence| silence.as_secs()), ..problem })
 }
 

@@ -50,6 +50,10 @@ pub enum HostCall {
     GetStatusPage {
         first_volume: VolumeId,
         scope: StatusScope,
+        /// Set by [`HostStatus::fetch_pages`]. The gateway then returns each page, which another host
+        /// sends as [`Reply::CompressedHostPage`] if its release knows this field.
+        #[serde(default)]
+        is_paged_by_caller: bool,
     },
     /// Returns [`Reply::Volumes`]: those controlled here that have recent requests, with brief configs.
     ListBusyVolumes {
@@ -131,13 +135,17 @@ impl StatusScope {
 }
 
 impl HostCall {
+    pub(crate) fn is_paged_by_caller(&self) -> bool {
+        matches!(self, Self::GetStatusPage { is_paged_by_caller: true, .. })
+    }
+
     /// Returns the first volume and the scope of a call for a host's status.
     pub(crate) fn get_status_page(&self) -> Option<(VolumeId, StatusScope)> {
         let scope = match self {
             Self::GetStatus => StatusScope::Full,
             Self::GetBriefStatus => StatusScope::Brief,
             Self::GetNamedStatus(name) => StatusScope::Named(name.clone()),
-            Self::GetStatusPage { first_volume, scope } => {
+            Self::GetStatusPage { first_volume, scope, .. } => {
                 return Some((*first_volume, scope.clone()));
             }
             _ => return None,
@@ -193,7 +201,7 @@ pub enum Reply {
     Location(VolumeLocation),
     NameQueries(Vec<NameQuery>),
     Host(Box<HostStatus>),
-    /// A status whose lists end before `next_volume`. Only gateways see this.
+    /// A status whose lists end before `next_volume`.
     HostPage {
         status: Box<HostStatus>,
         next_volume: VolumeId,
@@ -219,6 +227,11 @@ pub enum Reply {
     Read(crate::IoReply),
     Images(crate::ImageReport),
     Publication(crate::PublishProgress),
+    /// For [`HostStatus::fetch_pages`]. The last page has no `next_volume`.
+    CompressedHostPage {
+        page: bytes::Bytes,
+        next_volume: Option<VolumeId>,
+    },
 }
 
 /// What one host holds and knows of a volume.

@@ -1,5 +1,7 @@
 //! What a node reports about itself, from completed I/O and without the store.
 
+pub(crate) mod pages;
+
 use std::{collections::BTreeMap, net::IpAddr, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
@@ -229,6 +231,9 @@ pub struct MemberStatus {
     #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub silence: Duration,
     pub complete_index: LogIndex,
+    /// It knows of a corrupt or unconfirmed block that is not durably repaired.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_corrupt_blocks: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,8 +1,11 @@
 //! One gateway with no shard, or with several.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    future::ready,
+    pin::pin,
     sync::Arc,
+    task::{Context, Poll, Waker},
     time::Duration,
 };
 
@@ -291,9 +294,63 @@ fn a_status_travels_in_pages() {
         };
         page_lengths.push((status.replicas.len(), status.deleted_volumes.len()));
         let Ok(Reply::HostPage { next_volume, .. }) = result else { break };
-        call = HostCall::GetStatusPage { first_volume: next_volume, scope: StatusScope::Brief };
+        call = HostCall::GetStatusPage {
+            first_volume: next_volume,
+            scope: StatusScope::Brief,
+            is_paged_by_caller: false,
+        };
     }
     assert_eq!(page_lengths, [(256, 0), (44, 20)]);
+}
+
+/// Returns the result of `fetch_pages`, whose calls complete at once.
+fn fetch_brief_status(
+    mut call_host: impl FnMut(HostCall) -> CallResult,
+) -> Result<Box<HostStatus>, CallError> {
+    let fetch = HostStatus::fetch_pages(StatusScope::Brief, |call| ready(call_host(call)));
+    match pin!(fetch).poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(result) => result,
+        Poll::Pending => panic!("fetch_pages waits for something else than its calls"),
+    }
+}
+
+#[test]
+fn a_gateway_neither_decodes_nor_joins_the_pages_that_a_caller_fetches() {
+    let mut host = Host::with_storage(&SLOTS[..1], &create_large_disk(300, 20));
+    let mut pages = Vec::new();
+    let remote = fetch_brief_status(|call| {
+        host.gateway.handle_message(NodeId(1).into(), Message::CallHost { token: 1, call });
+        let Some(Event::Send { message: Message::CallReply { result, .. }, .. }) =
+            host.gateway.pop_event()
+        else {
+            panic!("the gateway sent no reply");
+        };
+        let Ok(Reply::CompressedHostPage { page, .. }) = &result else { panic!("{result:?}") };
+        pages.push(page.clone());
+        result
+    });
+    let mut local_call_count = 0;
+    let local = fetch_brief_status(|call| {
+        local_call_count += 1;
+        host.call_host(call)
+    });
+    assert_eq!((pages.len(), local_call_count), (2, 2));
+    for status in [remote.unwrap(), local.unwrap()] {
+        let volumes = BTreeSet::from_iter(status.replicas.iter().map(|it| it.volume));
+        assert_eq!((volumes.len(), status.deleted_volumes.len()), (300, 20));
+    }
+    let page_bytes = pages[0].len();
+    assert!(page_bytes < 256 * 250, "256 replicas take {page_bytes} bytes");
+
+    let oversized = [&u32::MAX.to_le_bytes(), &pages[0][4..]].concat().into();
+    for (page, next_volume) in [
+        (pages[0].slice(..page_bytes / 2), None),
+        (oversized, None),
+        (pages[0].clone(), Some(VolumeId(5))),
+    ] {
+        let reply = Reply::CompressedHostPage { page, next_volume };
+        assert!(fetch_brief_status(|_| Ok(reply.clone())).is_err());
+    }
 }
 
 #[test]

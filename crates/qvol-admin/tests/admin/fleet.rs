@@ -119,6 +119,7 @@ impl Fleet {
                 is_slow: false,
                 silence: Duration::ZERO,
                 complete_index: COMMIT_INDEX,
+                has_corrupt_blocks: false,
             })),
             connected_clients: Vec::new(),
             untagged_writer: None,
@@ -168,6 +169,23 @@ impl Fleet {
         self.silent_hosts.insert(get_node_id(index));
     }
 
+    /// Silences a host that no controller and no replica has heard for `silence`.
+    pub fn stop_host(&mut self, index: usize, silence: Duration) {
+        let node = get_node_id(index);
+        self.silence_host(index);
+        for host in self.hosts.values_mut() {
+            let members = host.volumes.iter_mut().flat_map(|volume| &mut volume.members);
+            for status in members.filter(|status| status.member.node == node) {
+                (status.state, status.silence) = (MemberState::Unreachable, silence);
+            }
+            for replica in &mut host.replicas {
+                if replica.config.as_ref().is_some_and(|it| it.version.epoch.node == node) {
+                    replica.controller_absence = Some(silence);
+                }
+            }
+        }
+    }
+
     /// Leaves the volume's replicas without a controller for 42 s.
     pub fn remove_controller(&mut self, name: &str) {
         let id = self.volumes[name].volume;
@@ -187,6 +205,7 @@ impl Fleet {
                     call,
                     HostCall::GetStatus
                         | HostCall::GetBriefStatus
+                        | HostCall::GetStatusPage { .. }
                         | HostCall::GetNamedStatus(_)
                         | HostCall::GetListing(_)
                         | HostCall::FindReplicas(_)
@@ -206,7 +225,10 @@ impl Fleet {
             _ if self.silent_hosts.contains(&get_node_id(0)) => None,
             Call::Host(
                 node,
-                HostCall::GetStatus | HostCall::GetBriefStatus | HostCall::GetNamedStatus(_),
+                HostCall::GetStatus
+                | HostCall::GetBriefStatus
+                | HostCall::GetStatusPage { .. }
+                | HostCall::GetNamedStatus(_),
             ) => Some(Reply::Host(self.hosts[node].clone().into())),
             Call::Host(node, HostCall::SyncDisks)
                 if self.hosts_with_failed_disks.contains(node) =>

@@ -3,6 +3,7 @@
 mod access;
 mod clones;
 mod fleet;
+mod liveness;
 mod maintenance;
 mod metrics;
 mod page;

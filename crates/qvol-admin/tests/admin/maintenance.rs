@@ -39,6 +39,20 @@ fn stop_needs_a_remaining_majority_of_complete_replicas() {
 }
 
 #[test]
+fn only_voter_without_corrupt_blocks_may_not_stop() {
+    let mut fleet = Fleet::new(3);
+    for (name, corrupt_count) in [("one", 1), ("two", 2), ("all", 3)] {
+        fleet.add_volume(name, [0, 1, 2]);
+        let members = &mut fleet.get_controller(name).members[..corrupt_count];
+        members.iter_mut().for_each(|member| member.has_corrupt_blocks = true);
+    }
+    let server = TestServer::start(fleet);
+
+    assert_eq!(list_blockers(&server, &["host2"], None), ["two"]);
+    assert!(list_blockers(&server, &["host1"], None).is_empty());
+}
+
+#[test]
 fn stop_counts_the_voters_that_a_move_leads_to() {
     let mut fleet = Fleet::new(4);
     let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));

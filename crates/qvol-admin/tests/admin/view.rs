@@ -44,7 +44,7 @@ fn missing_answers_never_count_as_healthy() {
     let status = server.client.get_status().unwrap();
     let first = &status.problems[0];
     assert_eq!((first.subject.as_str(), first.age_seconds), ("volume no-controller", Some(42)));
-    assert_contains(&first.cause, "host4 is unreachable, host5 is unreachable");
+    assert_contains(&first.cause, "host4 is unreachable or late, host5 is unreachable or late");
     assert_contains(&first.action, "start host4 or host5");
     assert!(status.problems.iter().any(|problem| problem.kind == ProblemKind::StoreUnavailable));
 }
@@ -240,6 +240,18 @@ fn large_fleet_with_a_silent_rack_is_counted_exactly() {
     assert_eq!(subjects, ["rack rack7", "host host33", "host host410"]);
 
     assert_eq!(server.client.list_volumes().unwrap().len(), 9000);
+}
+
+#[test]
+fn late_host_is_awaited_beside_one_that_is_down() {
+    let mut fleet = Fleet::new(4);
+    fleet.add_volume("vm", [0, 1, 2]);
+    fleet.stop_host(1, Duration::from_secs(60));
+    fleet.answer_delays.insert(get_node_id(2), Duration::from_millis(650));
+
+    let hosts = TestServer::start(fleet).client.get_status().unwrap().hosts;
+    let unreachable = hosts.iter().filter(|host| host.state == HostState::Unreachable);
+    assert_eq!(Vec::from_iter(unreachable.map(|host| host.name.as_str())), ["host1"]);
 }
 
 #[test]

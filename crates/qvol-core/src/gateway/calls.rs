@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use super::{Gateway, host_status::join_pages, lookup::Waiter, shard_calls::Caller};
+use super::{Gateway, lookup::Waiter, shard_calls::Caller};
 use crate::{
     Call, CallError, CallResult, Copies, Endpoint, Epoch, Event, HostCall, HostStatus, ImageCall,
-    Message, Reply, Slot, StatusScope, StoredName, VolumeId, timing::RETRANSMIT_INTERVAL,
+    Message, Reply, Slot, StatusScope, StoredName, VolumeId, status::pages::join_pages,
+    timing::RETRANSMIT_INTERVAL,
 };
 
 const MAX_CALL_COUNT: usize = 1 << 15;
@@ -108,9 +109,15 @@ impl Gateway {
         let Some(mut outgoing) = self.calls.remove(&wire_token) else { return };
         let partial_status = outgoing.partial_status.take();
         let result = match (result, &mut outgoing.call) {
-            (Ok(Reply::HostPage { status, next_volume }), Call::Host(_, call)) => {
+            (Ok(Reply::HostPage { status, next_volume }), Call::Host(_, call))
+                if !call.is_paged_by_caller() =>
+            {
                 let scope = call.get_status_page().map_or(StatusScope::Full, |(_, scope)| scope);
-                *call = HostCall::GetStatusPage { first_volume: next_volume, scope };
+                *call = HostCall::GetStatusPage {
+                    first_volume: next_volume,
+                    scope,
+                    is_paged_by_caller: false,
+                };
                 let partial_status = Some(join_pages(partial_status, status));
                 // A duplicate of this page must not answer the request for the next.
                 let token = self.context.allocate_token();
@@ -182,9 +189,11 @@ impl Gateway {
             HostCall::GetStatus
             | HostCall::GetBriefStatus
             | HostCall::GetNamedStatus(_)
-            | HostCall::GetStatusPage { .. } => call
-                .get_status_page()
-                .and_then(|(first, scope)| self.build_status_page(first, &scope)),
+            | HostCall::GetStatusPage { .. } => {
+                let is_compressed = call.is_paged_by_caller() && from.node != self.context.id;
+                call.get_status_page()
+                    .and_then(|(first, scope)| self.build_status_page(first, &scope, is_compressed))
+            }
             HostCall::ListBusyVolumes { first_volume } => {
                 Some(self.list_busy_volumes(*first_volume))
             }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use super::Gateway;
-use crate::{DiskSpace, HostStatus, Reply, ShardState, StatusScope, VolumeConfig, VolumeId};
+use crate::{
+    DiskSpace, HostStatus, Reply, StatusScope, VolumeConfig, VolumeId, status::pages::compress_page,
+};
 
 /// Of each list that holds configs.
 const MAX_PAGE_CONFIG_COUNT: usize = 256;
@@ -28,11 +30,12 @@ impl Gateway {
         Reply::Volumes { statuses, next_volume }
     }
 
-    /// Returns [`Reply::HostPage`], or [`Reply::Host`] for the last page.
+    /// Unless `is_compressed`, returns [`Reply::HostPage`], or [`Reply::Host`] for the last page.
     pub(super) fn build_status_page(
         &self,
         first_volume: VolumeId,
         scope: &StatusScope,
+        is_compressed: bool,
     ) -> Option<Reply> {
         let mut status = self.build_status(first_volume, scope)?;
         let HostStatus { volumes, replicas, attachments, deleted_volumes, .. } = &mut *status;
@@ -59,6 +62,9 @@ impl Gateway {
                 .for_each(remove_history);
         }
         Some(match next_volume {
+            _ if is_compressed => {
+                Reply::CompressedHostPage { page: compress_page(&status)?, next_volume }
+            }
             Some(next_volume) => Reply::HostPage { status, next_volume },
             None => Reply::Host(status),
         })
@@ -134,20 +140,6 @@ fn find_record_limit<'a>(
         record_count += config.writer.former_holders.len() + config.writer.unrecorded_readers.len();
         (record_count > MAX_PAGE_RECORD_COUNT).then_some(config.volume)
     })
-}
-
-/// Appends `page` to the `earlier` ones. A disk that did not run during one of them counts as not running.
-pub(super) fn join_pages(
-    earlier: Option<Box<HostStatus>>,
-    page: Box<HostStatus>,
-) -> Box<HostStatus> {
-    let Some(mut status) = earlier else { return page };
-    status.shards.extend(page.shards.into_iter().filter(|(_, it)| *it != ShardState::Running));
-    status.volumes.extend(page.volumes);
-    status.replicas.extend(page.replicas);
-    status.attachments.extend(page.attachments);
-    status.deleted_volumes.extend(page.deleted_volumes);
-    status
 }
 
 fn remove_history(config: &mut Arc<VolumeConfig>) {

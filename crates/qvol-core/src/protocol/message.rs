@@ -257,6 +257,9 @@ impl Message {
                 CONFIG_BYTES * (status.volumes.len() + status.replicas.len())
                     + size_of_val(&*status.deleted_volumes)
             }
+            Self::CallReply { result: Ok(Reply::CompressedHostPage { page, .. }), .. } => {
+                page.len()
+            }
             Self::ToReplica(_, ReplicaRequest::Configure(_))
             | Self::ToFrontend(_, ControllerMessage::Status(_))
             | Self::Location(_)

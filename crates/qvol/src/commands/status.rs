@@ -1,8 +1,8 @@
 //! `qvol status`: the whole cluster on one screen.
 
 use qvol_admin::{
-    ErrorKind, HostState, ImportReport, IntentReport, Problem, ProblemGroup, StatusReport,
-    group_problems,
+    ErrorKind, HostState, ImportReport, IntentReport, Liveness, Problem, ProblemGroup,
+    StatusReport, group_problems,
 };
 use qvol_core::MarkerState;
 
@@ -175,11 +175,13 @@ fn format_counts(counts: &[(&str, usize)]) -> String {
 
 fn format_hosts(status: &StatusReport) -> String {
     let count_hosts = |state| status.hosts.iter().filter(|host| host.state == state).count();
+    let down_count = status.hosts.iter().filter(|host| host.liveness == Liveness::Down).count();
     let counts = format_counts(&[
         ("up", count_hosts(HostState::Up)),
         ("draining", count_hosts(HostState::Draining)),
         ("FULL", count_hosts(HostState::Full)),
-        ("UNREACHABLE", count_hosts(HostState::Unreachable)),
+        ("DOWN", down_count),
+        ("WITHOUT ANSWER", count_hosts(HostState::Unreachable).saturating_sub(down_count)),
     ]);
     let free_bytes = status.hosts.iter().filter_map(|host| host.free_bytes).sum();
     let capacity_bytes = status.hosts.iter().filter_map(|host| host.capacity_bytes).sum();

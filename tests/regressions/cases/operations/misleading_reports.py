@@ -64,6 +64,8 @@ def refusal_names_frontend_host():
     path, _ = cluster.start_frontend("attach", "--credentials", credentials_directory)
     with NbdClient(path, "disk@guest") as client:
         client.write_block(0)
+        # A frontend reports its name every 2 s.
+        wait_until(lambda: str(path) in cluster.run_cli("volume show disk").text, 30)
         refusal = cluster.try_cli("volume delete disk").text
     check_promise(
         "node1" in refusal or socket.gethostname() in refusal,

@@ -103,6 +103,7 @@ impl Health {
                 silence: (elapsed.iter().find(|it| it.member == follower.get_member()))
                     .map_or(Duration::ZERO, |it| it.silence),
                 complete_index: follower.get_complete_index(),
+                has_corrupt_blocks: follower.get_report().is_some_and(|it| it.has_corrupt_blocks),
             })
             .collect();
         let state = compute_state(context, replication);

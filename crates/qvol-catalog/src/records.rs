@@ -11,7 +11,7 @@ use qvol_core::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Entry, IntentKind, PendingIntent, VolumeSpec};
+use crate::{Entry, IntentKind, PendingIntent, Revision, VolumeSpec};
 
 /// A node raises a lower version, and leaves a store with a higher one alone. A node of version 2
 /// would reuse a reserved name, and ignore the policy. Adding a field does not change it.
@@ -27,7 +27,7 @@ pub const SURVEYED_KEY: &str = "surveyed";
 pub const LEADER_KEY: &str = "leader";
 /// Holds the [`qvol_core::ClusterPolicy`].
 pub const POLICY_KEY: &str = "policy";
-/// Holds a random token that changes with [`POLICY_KEY`], so that polls and guards stay small.
+/// Holds a [`PolicyToken`], which changes with [`POLICY_KEY`], so that polls and guards stay small.
 pub const POLICY_TOKEN_KEY: &str = "policy-token";
 /// What every node syncs.
 pub const CATALOG_PREFIX: &str = "catalog/";
@@ -97,6 +97,16 @@ pub struct Identity {
     pub format_version: u32,
     /// Raised by the first node that finds the store empty or restored.
     pub history: u64,
+}
+
+/// Releases through 0.3.0 write a bare number instead, and only compare the text.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyToken {
+    /// Random.
+    pub id: u64,
+    /// The bytes of all policies that were written since `first_revision`.
+    pub history_bytes: usize,
+    pub first_revision: Revision,
 }
 
 /// The part of a volume's config that the catalog follows. No create takes a name that has a record.

@@ -8,10 +8,14 @@ use qvol_core::{
 };
 
 use super::{context::Context, io::Failure};
-use crate::{Guard, IntentError, Transaction, records::*};
+use crate::{Guard, IntentError, StoreRequest, Transaction, records::*};
 
 /// How long a change waits for the hosts to take it. The others get it from their peers or the store.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Each change stores the whole policy, and etcd's quota counts the old ones. Once they exceed both
+/// of these, the writer compacts the history before them, without waiting for the reconciler's timer.
+const MAX_HISTORY_BYTES: usize = 4 << 20;
+const MAX_HISTORY_POLICY_COUNT: usize = 64;
 
 /// Commits `change` of the policy together with `transaction`, and then passes it to all hosts.
 /// `change` gets the node's catalog and the store's history number.
@@ -101,15 +105,30 @@ pub(super) fn finalize_upgrade(
 }
 
 async fn write_policy(
-    context: &Context,
+    context: &Rc<Context>,
     token: Option<String>,
     policy: &ClusterPolicy,
     mut transaction: Transaction,
 ) -> Result<(), Failure> {
+    let text = encode(policy);
+    let previous = token.as_ref().and_then(|it| serde_json::from_str::<PolicyToken>(it).ok());
+    let max_bytes = MAX_HISTORY_BYTES.max(MAX_HISTORY_POLICY_COUNT * text.len());
+    let revision = context.syncer.state.borrow().revision;
+    let (history_bytes, first_revision, compacted_revision) = match previous {
+        Some(it) if it.history_bytes < max_bytes => (it.history_bytes, it.first_revision, None),
+        previous => (0, revision, previous.map(|it| it.first_revision)),
+    };
+    let (id, history_bytes) = (context.io.generate_id(), history_bytes + text.len());
+    let next_token = PolicyToken { id, history_bytes, first_revision };
     transaction.guards.push(Guard::Equals(POLICY_TOKEN_KEY.into(), token));
-    transaction.writes.push((POLICY_TOKEN_KEY.into(), Some(encode(&context.io.generate_id()))));
-    transaction.writes.push((POLICY_KEY.into(), Some(encode(policy))));
-    Ok(context.committer.commit(transaction).await?)
+    transaction.writes.push((POLICY_TOKEN_KEY.into(), Some(encode(&next_token))));
+    transaction.writes.push((POLICY_KEY.into(), Some(text)));
+    context.committer.commit(transaction).await?;
+    if let Some(revision) = compacted_revision {
+        // The reconciler warns of a store that refuses compactions.
+        context.spawn(async move |it| _ = it.io.execute(StoreRequest::Compact(revision)).await);
+    }
+    Ok(())
 }
 
 /// Writes the decisions that the nodes know and the store lacks, as after a wipe or a restore. A new

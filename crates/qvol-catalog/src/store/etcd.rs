@@ -1,4 +1,4 @@
-//! A thin etcd client. It talks to one member, and moves to the next when a request fails.
+//! A thin etcd client. It talks to one member, and moves to the next when that one fails.
 
 use std::{
     error::Error,
@@ -11,7 +11,7 @@ use std::{
 use futures::{StreamExt, future::BoxFuture, stream};
 use qvol_core::ClusterId;
 use tonic::{
-    Request, Status,
+    Code, Request, Status,
     client::Grpc,
     codegen::http::{Uri, uri::PathAndQuery},
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity},
@@ -44,6 +44,8 @@ struct Connection {
     /// Selects the endpoint, and tells whether a failure is of the current connection.
     number: usize,
     channel: Option<(Uri, Channel)>,
+    /// A request has succeeded on it. Until then, a refusal may come from a wrong endpoint.
+    has_succeeded: bool,
 }
 
 impl EtcdStore {
@@ -71,7 +73,7 @@ impl EtcdStore {
         }
         // Spreads a fleet's connections over the members.
         let number = std::process::id() as usize;
-        let connection = Mutex::new(Connection { number, channel: None });
+        let connection = Mutex::new(Connection { number, channel: None, has_succeeded: false });
         let namespace = format!("{ROOT_PREFIX}{cluster}/");
         Ok(Self {
             members: Members::new(endpoints, cache_directory.map(|it| it.join(MEMBERS_FILE))),
@@ -119,17 +121,23 @@ impl EtcdStore {
             StoreError::Unavailable(format!("etcd TLS files: {}", get_root_cause(&*error)))
         })?;
         let response = self.send_request(channel.clone(), request);
-        let cause = match tokio::time::timeout(timeout, response).await {
+        let response = tokio::time::timeout(timeout, response).await;
+        let mut connection = self.lock_connection();
+        let is_current = connection.number == number;
+        let (cause, keeps_member) = match response {
             Ok(Ok(result)) => {
+                connection.has_succeeded |= is_current;
                 self.members.refresh_if_due(uri, channel);
                 return result;
             }
-            Ok(Err(status)) => status.source().map_or(status.message().into(), get_root_cause),
-            Err(_) => format!("no answer within {timeout:?}"),
+            Ok(Err(status)) => (
+                status.source().map_or(status.message().into(), get_root_cause),
+                connection.has_succeeded && is_refused_by_all_members(&status),
+            ),
+            Err(_) => (format!("no answer within {timeout:?}"), false),
         };
-        let mut connection = self.lock_connection();
-        if connection.number == number {
-            *connection = Connection { number: number + 1, channel: None };
+        if is_current && !keeps_member {
+            *connection = Connection { number: number + 1, channel: None, has_succeeded: false };
         }
         Err(StoreError::Unavailable(format!("etcd {uri}: {cause}")))
     }
@@ -157,6 +165,14 @@ impl EtcdStore {
                     limit: limit as u64,
                     ..Default::default()
                 })];
+            }
+            StoreRequest::ListPrefixes(prefixes) => {
+                let ranges = prefixes.iter().map(|prefix| RangeRequest {
+                    key: self.encode_key(prefix),
+                    range_end: self.encode_prefix_end(prefix),
+                    ..Default::default()
+                });
+                transaction.success = ranges.map(read_range).collect();
             }
             StoreRequest::Commit(Transaction { guards, writes }) => {
                 transaction.compare = guards.into_iter().map(|g| self.encode_guard(g)).collect();
@@ -261,6 +277,16 @@ impl EtcdStore {
 impl Store for EtcdStore {
     fn execute(&self, request: StoreRequest) -> BoxFuture<'_, StoreResult> {
         Box::pin(self.execute_within(request, MEMBER_TIMEOUT))
+    }
+}
+
+/// Whether the cause is the request's size, the user's role or the cluster's space alarm. The codes
+/// are from etcd's `rpctypes/error.go`, where an overloaded member's error is `ResourceExhausted` too.
+fn is_refused_by_all_members(status: &Status) -> bool {
+    match status.code() {
+        Code::InvalidArgument | Code::PermissionDenied => true,
+        Code::ResourceExhausted => status.message().contains("database space exceeded"),
+        _ => false,
     }
 }
 

@@ -14,6 +14,7 @@ use super::{etcd::EtcdStore, *};
 use crate::records::{HEAD_KEY, IDENTITY_KEY, LEADER_KEY};
 
 const BALLAST_KEY: &str = "lock-storm/ballast";
+const BALLAST_BYTES: usize = 1 << 20;
 const OWNER_KEY: &str = "lock-storm/owner";
 /// How long the storm makes a write queue: above [`STORE_TIMEOUT`], and below the 7 s after which
 /// etcd abandons a request but still applies it, which would let the backlog grow without bound.
@@ -63,7 +64,7 @@ async fn flood_store(store: &EtcdStore, client_index: u32) {
     guards.push(Guard::Equals(OWNER_KEY.into(), None));
     let is_absent = vec![Guard::Equals(BALLAST_KEY.into(), None)];
     while let Err(StoreError::Unavailable(_)) =
-        commit(is_absent.clone(), BALLAST_KEY, "x".repeat(MAX_TRANSACTION_BYTES)).await
+        commit(is_absent.clone(), BALLAST_KEY, "x".repeat(BALLAST_BYTES)).await
     {
         tokio::time::sleep(Duration::from_millis(200)).await;
     }

@@ -18,7 +18,9 @@ pub struct MemoryStore {
 impl MemoryStore {
     pub fn execute(&mut self, request: StoreRequest) -> StoreResult {
         let entries = match request {
-            StoreRequest::Get(keys) if keys.len() > MAX_OPERATION_COUNT => {
+            StoreRequest::Get(keys) | StoreRequest::ListPrefixes(keys)
+                if keys.len() > MAX_OPERATION_COUNT =>
+            {
                 return Err(StoreError::Unavailable("too many keys in one request".into()));
             }
             StoreRequest::Get(keys) => {
@@ -33,6 +35,10 @@ impl MemoryStore {
                 let entries = self.entries.range((start, Bound::Unbounded)).map(|(_, entry)| entry);
                 let entries = entries.take_while(|entry| entry.key.starts_with(&prefix));
                 entries.filter(|entry| entry.value.is_some()).take(limit).cloned().collect()
+            }
+            StoreRequest::ListPrefixes(prefixes) => {
+                let values = prefixes.iter().flat_map(|prefix| self.list_values(prefix));
+                values.map(|(key, _)| self.entries[key].clone()).collect()
             }
             StoreRequest::ReadChanges { after, .. } if after < self.compacted_revision => {
                 return Err(StoreError::Compacted);

@@ -25,7 +25,7 @@ pub const STORE_TIMEOUT: Duration = Duration::from_secs(3);
 /// etcd's default `--max-txn-ops`, which applies to guards, writes and reads separately.
 pub const MAX_OPERATION_COUNT: usize = 128;
 /// Bounds a transaction's keys and values, with room for framing in etcd's default of 1.5 MiB.
-pub const MAX_TRANSACTION_BYTES: usize = 1 << 20;
+pub const MAX_TRANSACTION_BYTES: usize = 1280 << 10;
 
 /// Counts the transactions that changed the store. Goes back when a backup is restored.
 pub type Revision = u64;
@@ -45,6 +45,8 @@ pub enum StoreRequest {
         after_key: String,
         limit: usize,
     },
+    /// Returns all keys of each prefix in turn, at one revision. For prefixes that have few keys.
+    ListPrefixes(Vec<String>),
     /// Returns, oldest first, at least the last change to each key under `prefix` since `after`.
     /// `through` is a later revision that changed such a key; the reply reaches at least that far.
     ReadChanges {

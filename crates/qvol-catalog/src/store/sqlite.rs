@@ -108,9 +108,9 @@ fn execute_request(
 ) -> rusqlite::Result<StoreResult> {
     // `Get` takes the write lock too, so that polling shows whether the store accepts writes.
     let behavior = match request {
-        StoreRequest::List { .. } | StoreRequest::ReadChanges { .. } => {
-            TransactionBehavior::Deferred
-        }
+        StoreRequest::List { .. }
+        | StoreRequest::ListPrefixes(_)
+        | StoreRequest::ReadChanges { .. } => TransactionBehavior::Deferred,
         _ => TransactionBehavior::Immediate,
     };
     let transaction = connection.transaction_with_behavior(behavior)?;
@@ -128,6 +128,14 @@ fn execute_request(
         )
         .map(|mut entries| entries.pop())
     };
+    let list_entries = |prefix: &str, after_key: &str, limit: i64| {
+        select_entries(
+            &transaction,
+            "WHERE cluster = ?1 AND key >= max(?2, ?3) AND key != ?3 \
+             AND key < ?2 || char(1114111) AND value NOT NULL ORDER BY key LIMIT ?4",
+            params![cluster, prefix, after_key, limit],
+        )
+    };
     let mut entries = Vec::new();
     match request {
         StoreRequest::Get(keys) => {
@@ -136,12 +144,12 @@ fn execute_request(
             }
         }
         StoreRequest::List { prefix, after_key, limit } => {
-            entries = select_entries(
-                &transaction,
-                "WHERE cluster = ?1 AND key >= max(?2, ?3) AND key != ?3 \
-                 AND key < ?2 || char(1114111) AND value NOT NULL ORDER BY key LIMIT ?4",
-                params![cluster, prefix, after_key, limit as i64],
-            )?;
+            entries = list_entries(&prefix, &after_key, limit as i64)?;
+        }
+        StoreRequest::ListPrefixes(prefixes) => {
+            for prefix in prefixes {
+                entries.extend(list_entries(&prefix, "", i64::MAX)?);
+            }
         }
         StoreRequest::ReadChanges { after, .. } if (after as i64) < compacted => {
             return Ok(Err(StoreError::Compacted));

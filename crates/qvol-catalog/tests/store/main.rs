@@ -8,7 +8,7 @@ use base64::prelude::*;
 use etcd_cluster::{EtcdCluster, wait_until_writable, write_certificates};
 use futures::future::{BoxFuture, join_all};
 use qvol_catalog::*;
-use qvol_core::ClusterId;
+use qvol_core::{ClusterId, ClusterPolicy, TenantId};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -86,6 +86,9 @@ async fn check_paging(store: &dyn Store) {
     assert_eq!(list_keys(store, build_list("page/", "", 2)).await, ["page/a", "page/a."]);
     assert_eq!(list_keys(store, build_list("page/", "page/a.", 9)).await, ["page/aa", "page/é%_'"]);
     assert!(list_keys(store, build_list("page/", "page/é%_'", 9)).await.is_empty());
+    let prefixes = ["page0", "absent", "page/b", "page/a"].map(String::from);
+    let keys = list_keys(store, StoreRequest::ListPrefixes(prefixes.into())).await;
+    assert_eq!(keys, ["page0", "page/a", "page/a.", "page/aa"]);
 }
 
 async fn check_changes(store: &dyn Store) {
@@ -234,6 +237,51 @@ async fn etcd_client_fails_over_from_each_paused_member() {
     }
     (0..3).for_each(|member_index| etcd.send_signal(member_index, Signal::STOP));
     assert_unavailable(store.execute(build_list("", "", 1)).await, "etcd http://");
+}
+
+#[tokio::test]
+async fn etcd_client_keeps_its_member_after_an_error_that_every_member_gives() {
+    let etcd = EtcdCluster::start(1, false).await;
+    let mut endpoints = etcd.endpoints.clone();
+    // Nothing listens there, so the request after a failover fails.
+    endpoints.push(format!("{}:1", endpoints[0].rsplit_once(':').unwrap().0));
+    let store = StoreConfig::Etcd { endpoints, tls: None }.open(CLUSTER).unwrap();
+    wait_until_writable(&*store).await;
+    let value = "x".repeat(1600 << 10);
+    let result = store.execute(build_commit(&[], &[("key", Some(&value))])).await;
+    assert_unavailable(result, "request is too large");
+    commit(&*store, &[("key", Some("1"))]).await;
+
+    let body = r#"{"action":"ACTIVATE","alarm":"NOSPACE"}"#;
+    let mut curl = Command::new("curl");
+    curl.args(["--fail", "--noproxy", "*", "--data", body]);
+    curl.arg(format!("{}/v3/maintenance/alarm", etcd.endpoints[0]));
+    assert!(curl.output().unwrap().status.success());
+    let result = store.execute(build_commit(&[], &[("key", Some("2"))])).await;
+    assert_unavailable(result, "database space exceeded");
+    assert_eq!(list_keys(&*store, build_list("key", "", 1)).await, ["key"]);
+}
+
+#[test]
+fn policy_at_all_its_limits_fits_in_one_transaction() {
+    const HISTORY: u64 = 9_999_999_999_999;
+    let mut policy = ClusterPolicy::default();
+    for index in 0..qvol_core::MAX_HOST_POLICY_COUNT as u64 {
+        policy.set_draining(qvol_core::NodeId(u64::MAX - index), false, HISTORY);
+    }
+    let serials = (0..qvol_core::MAX_REVOKED_SERIAL_COUNT).map(|index| format!("f{index:039}"));
+    policy.revoked_serials.extend(serials);
+    for index in 0..qvol_core::MAX_TENANT_COUNT as u32 {
+        let tenant = policy.tenants.entry(TenantId(TenantId::MAX.0 - index)).or_default();
+        tenant.name = format!("{index:063}");
+        tenant.quota_bytes.set_value(Some(u64::MAX), HISTORY);
+    }
+    for index in 0..qvol_core::MAX_SHARED_IMAGE_COUNT as u64 {
+        let image = policy.shared_images.entry(qvol_core::ImageId(u64::MAX - index)).or_default();
+        image.set_value(false, HISTORY);
+    }
+    let byte_count = serde_json::to_string(&policy).unwrap().len();
+    assert!(byte_count < MAX_TRANSACTION_BYTES - (64 << 10), "{byte_count} bytes");
 }
 
 #[tokio::test]

@@ -75,6 +75,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Deciding that a name does not exist](name-lookups.md)
 - [A name is given on evidence, and its loss is stored with the volume](name-owners.md)
 - [A generated name needs no store](creates-without-the-store.md)
+- [Creating thousands of volumes](bulk-creates.md)
 - [A name means one volume](one-volume-per-name.md)
 - [Forgetting deleted volumes](tombstones.md)
 
@@ -119,6 +120,7 @@ the [manual](../README.md#documentation) describes the present.
 - [What a certificate may do, and when it stops](access.md)
 - [Tenants: ids in certificates and frontends, and quotas without the store](tenants.md)
 - [The planned restart](planned-restart.md)
+- [Spreading a burst of new volumes](placement.md)
 - [Rebalancing](rebalancing.md)
 - [The cost of `ok-to-stop`](ok-to-stop.md)
 - [The rate of a rebuild](rebuild-rate.md)

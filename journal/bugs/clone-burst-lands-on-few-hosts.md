@@ -6,6 +6,8 @@
 
 **Cause.** The best of 16 samples by free share wins (`placement.rs`). A small clone hardly changes a host's share, so the same hosts keep winning.
 
-**Open.** No fix was tried. Proposed: take two samples, or cap a host at twice its share of a batch.
+**Fix.** Of one node's small replicas, a host gets at most 1.75 times its share, plus two. A node with few earlier choices takes two samples. [The options](../placement.md) have the figures.
 
-**Test.** `clone_bursts.burst_beside_emptier_hosts`, an expected failure.
+**Cost.** An empty host catches up more slowly with volumes below a 32nd of a host.
+
+**Tests.** `clone_bursts.burst_beside_emptier_hosts`, and in `qvol-catalog` `burst_of_small_volumes_spreads_beyond_the_emptiest_hosts` and those of `host_chooser.rs`.

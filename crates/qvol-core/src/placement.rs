@@ -95,19 +95,35 @@ pub fn choose_host(
     sample_count: usize,
     rng: &mut fastrand::Rng,
 ) -> Option<NodeId> {
-    let count_neighbors = |candidate: &PlacementCandidate<'_>| {
-        occupied_racks.iter().filter(|rack| !rack.is_empty() && **rack == candidate.rack).count()
-    };
-    let fewest_neighbors = candidates.iter().map(count_neighbors).min()?;
-    let mut total_weight = 0u128;
-    let equals = candidates.iter().filter(|host| count_neighbors(host) == fewest_neighbors);
-    let cumulative = Vec::from_iter(equals.map(|candidate| {
-        total_weight += u128::from(candidate.load.available_bytes.max(1));
-        (total_weight, candidate)
-    }));
-    let samples = (0..sample_count).map(|_| {
-        let point = rng.u128(..total_weight);
-        cumulative[cumulative.partition_point(|(end, _)| *end <= point)].1
-    });
+    let samples =
+        PlacementCandidate::draw_hosts(candidates, occupied_racks, rng)?.take(sample_count);
     samples.max_by_key(|it| it.load.compute_share_bytes(size_bytes)).map(|it| it.node)
+}
+
+impl<'a> PlacementCandidate<'a> {
+    /// Draws without end, by available bytes, from the hosts that share a rack with the fewest replicas.
+    pub fn draw_hosts(
+        candidates: &'a [Self],
+        occupied_racks: &[&str],
+        rng: &mut fastrand::Rng,
+    ) -> Option<impl Iterator<Item = &'a Self>> {
+        let (mut cumulative, mut total_weight, mut fewest_neighbors) =
+            (Vec::new(), 0u128, usize::MAX);
+        for candidate in candidates {
+            let is_neighbor = |rack: &&&str| !rack.is_empty() && **rack == candidate.rack;
+            let neighbor_count = occupied_racks.iter().filter(is_neighbor).count();
+            if neighbor_count < fewest_neighbors {
+                cumulative.clear();
+                (total_weight, fewest_neighbors) = (0, neighbor_count);
+            }
+            if neighbor_count == fewest_neighbors {
+                total_weight += u128::from(candidate.load.available_bytes.max(1));
+                cumulative.push((total_weight, candidate));
+            }
+        }
+        (total_weight > 0).then_some(std::iter::repeat_with(move || {
+            let point = rng.u128(..total_weight);
+            cumulative[cumulative.partition_point(|(end, _)| *end <= point)].1
+        }))
+    }
 }

@@ -35,16 +35,19 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(8);
 const DELETION_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a host that is still joining or has just returned.
 const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a host that has answered during a batch may be silent, before the rest is refused.
+const BUSY_HOST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Bounds the wait for the local catalog to show a change that is already complete.
 const FINAL_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
-/// Each round of creates asks every host once, so a larger fleet gets larger rounds.
-const CONCURRENT_CREATES_PER_HOST: usize = 2;
+/// Each round of creates waits for the slowest hosts, so a larger fleet gets larger rounds.
+const CONCURRENT_CREATES_PER_HOST: usize = 8;
 const MIN_CONCURRENT_CREATE_COUNT: usize = 256;
-const MAX_CONCURRENT_CREATE_COUNT: usize = 2048;
+const MAX_CONCURRENT_CREATE_COUNT: usize = 4096;
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 struct Request<'a> {
     context: &'a Rc<Context>,
+    start_time: Duration,
     deadline: Duration,
     /// Set by the first failure to reach the store, so that the rest of a batch fails at once.
     has_store_failed: Cell<bool>,
@@ -56,8 +59,9 @@ pub(super) async fn run_operation(
     timeout: Duration,
 ) -> OperationResult {
     let io = &context.io;
-    let deadline = io.get_time() + timeout.min(MAX_TIMEOUT);
-    let request = Request { context, deadline, has_store_failed: Cell::new(false) };
+    let start_time = io.get_time();
+    let deadline = start_time + timeout.min(MAX_TIMEOUT);
+    let request = Request { context, start_time, deadline, has_store_failed: Cell::new(false) };
     validate_operation(&operation).map_err(IntentError::Invalid)?;
     if !matches!(
         operation,
@@ -501,8 +505,12 @@ impl Request<'_> {
             };
             // A refusal needs the answer of a late host, or the timeout of its call.
             let is_late = context.surveyor.state.borrow().has_late_host();
-            let is_overdue = context.io.get_time() >= deadline && retry_count >= 3 && !is_late;
-            if is_overdue || context.io.get_time() >= self.deadline {
+            // The batch itself may have made a host too busy to answer in time.
+            let now = context.io.get_time();
+            let since = self.start_time.max(now.saturating_sub(BUSY_HOST_TIMEOUT));
+            let is_busy = context.surveyor.state.borrow().has_lost_host_since(since);
+            let is_overdue = now >= deadline && retry_count >= 3 && !is_late && !is_busy;
+            if is_overdue || now >= self.deadline {
                 return Err(IntentError::Refused(format!(
                     "cannot place volume {}: {cause}. See `qvol host list`",
                     spec.name

@@ -8,14 +8,18 @@ use qvol_core::{NodeId, VolumeLocation};
 use super::{
     commit::Committer,
     io::{Failure, Io},
+    prefix_reader::PrefixReader,
     probe::Prober,
     survey::Surveyor,
-    sync::Syncer,
+    sync::{MAX_POLL_INTERVAL, Syncer},
 };
 use crate::{
     IntentError,
     records::{Action, Intent},
 };
+
+/// A survey's replies describe every replica, so its interval grows with their number.
+const SURVEY_AGE_PER_NAME: Duration = Duration::from_millis(1);
 
 /// A create's outcome has the volume's location.
 pub(super) type Outcome = Result<Option<VolumeLocation>, IntentError>;
@@ -36,6 +40,7 @@ pub(super) struct Context {
     pub surveyor: Rc<Surveyor>,
     pub prober: Rc<Prober>,
     pub committer: Rc<Committer>,
+    pub reader: Rc<PrefixReader>,
     /// By intent id: those that this agent drives or, as the reconciler, has seen.
     pub intents: RefCell<BTreeMap<u64, Progress>>,
 }
@@ -46,16 +51,19 @@ impl Context {
         let syncer = Rc::new(Syncer::new(node, io.clone(), surveyor.clone()));
         let prober = Rc::new(Prober::new(io.clone(), surveyor.clone()));
         let committer = Rc::new(Committer::new(io.clone(), syncer.clone()));
-        Self { node, io, syncer, surveyor, prober, committer, intents: RefCell::default() }
+        let reader = Rc::new(PrefixReader::new(io.clone()));
+        Self { node, io, syncer, surveyor, prober, committer, reader, intents: RefCell::default() }
     }
 
     pub fn spawn(self: &Rc<Self>, task: impl AsyncFnOnce(&Rc<Self>) + 'static) {
         self.io.spawn(self, task);
     }
 
-    /// Asks the hosts for their status, unless that was done within a poll interval. Needs no store.
+    /// Asks the hosts for their status, unless that was done recently. Needs no store.
     pub async fn survey_recently(&self) -> Result<(), Failure> {
-        let max_age = self.syncer.state.borrow().get_poll_interval();
+        let name_count = self.surveyor.state.borrow().volumes.count_names() as u32;
+        let max_age = (SURVEY_AGE_PER_NAME * name_count)
+            .clamp(self.syncer.state.borrow().get_poll_interval(), MAX_POLL_INTERVAL);
         self.surveyor.survey_hosts(max_age).await
     }
 

@@ -17,7 +17,7 @@ use super::{
     surveyed_hosts::{check_surveyed_hosts, may_store_lack_names},
     volume::{finish_intent, is_deleted_or_abandoned},
 };
-use crate::{Entry, Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
+use crate::{Guard, IntentError, StoreError, Transaction, VolumeSpec, records::*};
 
 pub(super) fn build_exists_error(name: &str) -> IntentError {
     IntentError::AlreadyExists(format!(
@@ -113,6 +113,9 @@ pub(super) async fn place_volume(
         check_surveyed_hosts(context).await?;
     }
 
+    // A failed attempt would start another survey, whose late hosts would fail further attempts.
+    context.surveyor.wait_for_late_hosts(spec).await;
+
     // Only the caller can give an image another holder. A shortage of hosts ends by itself.
     if spec.image.is_some() && !is_first_attempt(context, intent) {
         let placement = context.surveyor.state.borrow().check_placement(spec);
@@ -170,16 +173,14 @@ pub(super) async fn place_volume(
 
 /// Returns the most recently deleted volumes whose name had the hash of `name`.
 async fn read_predecessors(context: &Context, name: &str) -> Result<Vec<VolumeId>, StoreError> {
-    const PAGE_SIZE: usize = 1000;
     let mut prefix = get_tombstone_key(*get_name_range(name).start());
     // Each hexadecimal digit after the hash has 4 bits.
     prefix.truncate(prefix.len() - VolumeId::NAME_HASH_SHIFT as usize / 4);
-    let mut deletions = Vec::new();
-    let collect_deletion = |entry: Entry| {
-        let volume = entry.key[DELETED_PREFIX.len()..].parse::<VolumeId>().ok();
-        deletions.extend(volume.filter(|_| is_deletion(&entry)).map(|it| (entry.revision, it)));
-    };
-    context.io.list_entries(&prefix, PAGE_SIZE, collect_deletion).await?;
+    let entries = context.reader.read_prefix(prefix).await?;
+    let mut deletions =
+        Vec::from_iter(entries.into_iter().filter(is_deletion).filter_map(|entry| {
+            Some((entry.revision, entry.key[DELETED_PREFIX.len()..].parse::<VolumeId>().ok()?))
+        }));
     deletions.sort_unstable();
     Ok(deletions.iter().rev().take(MAX_PREDECESSOR_COUNT).map(|(_, volume)| *volume).collect())
 }
@@ -207,7 +208,10 @@ pub(super) async fn create_pending_replicas(
             )
             .await
         {
-            Ok(Reply::Replica(member)) => return Ok(member),
+            Ok(Reply::Replica(member)) => {
+                surveyor.state.borrow_mut().record_new_replica(node, context.io.get_time());
+                return Ok(member);
+            }
             Ok(_) => build_reply_error(),
             Err(error) => error,
         };

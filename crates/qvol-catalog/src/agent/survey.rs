@@ -10,11 +10,12 @@ use std::{
 
 use futures::{StreamExt, lock::Mutex, stream};
 use qvol_core::{
-    COORDINATED_SAMPLE_COUNT, CatalogCopy, ClusterPolicy, DiskLoad, HostInfo, HostStatus, Image,
-    ImageId, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeTable, choose_host,
+    CatalogCopy, ClusterPolicy, DiskLoad, HostInfo, HostStatus, Image, ImageId, NodeId,
+    PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeTable,
 };
 
 use super::{
+    host_chooser::HostChooser,
     io::{CALL_TIMEOUT, Failure, Io},
     volume_index::{ReportSource, VolumeIndex},
 };
@@ -49,6 +50,8 @@ struct Observation {
     is_being_asked: bool,
     /// Its last call for a status failed. Otherwise, a host that counts as unreachable may only be late.
     has_failed_call: bool,
+    /// When it last answered a survey, or created a replica.
+    answered_at: Option<Duration>,
     load: DiskLoad,
     /// What a new volume may take of the disk that has most.
     max_available_bytes: u64,
@@ -73,8 +76,8 @@ impl Observation {
             && self.max_available_bytes >= get_required_bytes(size_bytes).max(1)
     }
 
-    fn lacks_image(&self, image: Option<&Image>) -> bool {
-        image.is_some_and(|image| !self.images.contains(&image.get_id()))
+    fn lacks_image(&self, image: Option<ImageId>) -> bool {
+        image.is_some_and(|image| !self.images.contains(&image))
     }
 
     fn is_awaited(&self) -> bool {
@@ -86,6 +89,9 @@ impl Observation {
 pub(super) struct Survey {
     pub volumes: VolumeIndex,
     hosts: BTreeMap<NodeId, Observation>,
+    /// `hosts` may be only a sample of them.
+    cluster_host_count: usize,
+    chooser: HostChooser,
     /// When the last complete survey started and ended.
     period: Option<(Duration, Duration)>,
     is_expired: bool,
@@ -159,7 +165,7 @@ impl Survey {
             let hosts = self.hosts.values().filter(|it| is_counted(it));
             BTreeSet::from_iter(hosts.map(|it| &it.host.rack)).len().min(REPLICA_COUNT)
         };
-        let image = spec.image.as_deref();
+        let image = spec.image.as_deref().map(Image::get_id);
         count_racks(&|it| it.is_eligible(spec.size_bytes) && !it.lacks_image(image))
             == count_racks(&|_| true)
     }
@@ -207,6 +213,17 @@ impl Survey {
         self.hosts.values().any(|it| it.is_being_asked && !it.is_awaited() && !it.has_failed_call)
     }
 
+    /// Whether a host that counts as unreachable has answered since `time`.
+    pub fn has_lost_host_since(&self, time: Duration) -> bool {
+        let mut lost =
+            self.hosts.values().filter(|it| it.reachability == Reachability::Unreachable);
+        lost.any(|it| it.answered_at >= Some(time))
+    }
+
+    pub fn record_new_replica(&mut self, node: NodeId, now: Duration) {
+        self.hosts.entry(node).and_modify(|observation| observation.answered_at = Some(now));
+    }
+
     /// Excludes `node` from placement until it answers a survey again.
     pub fn exclude_host(&mut self, node: NodeId) {
         if let Some(observation) = self.hosts.get_mut(&node) {
@@ -221,7 +238,7 @@ impl Survey {
 
     /// Returns why the hosts cannot hold the new volume now.
     pub fn check_placement(&self, spec: &VolumeSpec) -> Result<(), String> {
-        let (size_bytes, image) = (spec.size_bytes, spec.image.as_deref());
+        let (size_bytes, image) = (spec.size_bytes, spec.image.as_deref().map(Image::get_id));
         for name in &spec.nodes {
             let problem = match self.hosts.get(&NodeId::from_name(name)) {
                 Some(it) if it.is_eligible(size_bytes) && it.lacks_image(image) => {
@@ -255,7 +272,7 @@ impl Survey {
         rng: &mut fastrand::Rng,
     ) -> Result<Vec<NodeId>, String> {
         self.check_placement(spec)?;
-        let (size_bytes, image) = (spec.size_bytes, spec.image.as_deref());
+        let (size_bytes, image) = (spec.size_bytes, spec.image.as_deref().map(Image::get_id));
         let mut nodes: Vec<_> = spec.nodes.iter().map(|name| NodeId::from_name(name)).collect();
         while nodes.len() < REPLICA_COUNT {
             nodes.push(
@@ -276,11 +293,11 @@ impl Survey {
     /// Picks a host that is not in `excluded`, for one more replica of a volume on `nodes`. It has
     /// a copy of `image`, which a learner does not need.
     pub fn choose_next_host(
-        &self,
+        &mut self,
         nodes: &[NodeId],
         excluded: &[NodeId],
         size_bytes: u64,
-        image: Option<&Image>,
+        image: Option<ImageId>,
         rng: &mut fastrand::Rng,
     ) -> Option<NodeId> {
         let eligible = self.hosts.iter().filter(|(node, observation)| {
@@ -298,7 +315,7 @@ impl Survey {
         }));
         let observations = nodes.iter().filter_map(|node| self.hosts.get(node));
         let racks = Vec::from_iter(observations.map(|it| it.host.rack.as_str()));
-        choose_host(&candidates, &racks, size_bytes, COORDINATED_SAMPLE_COUNT, rng)
+        self.chooser.choose_host(&candidates, &racks, size_bytes, self.cluster_host_count, rng)
     }
 
     fn record_answer(&mut self, node: NodeId, status: Option<Box<HostStatus>>, now: Duration) {
@@ -331,6 +348,7 @@ impl Survey {
             has_answered: observation.has_answered || status.has_all_disks(),
             is_being_asked: false,
             has_failed_call: false,
+            answered_at: Some(now),
             load,
             max_available_bytes: status
                 .list_active_disks()
@@ -387,6 +405,7 @@ impl Surveyor {
         let _lock = self.lock.lock().await;
         while !is_fresh() {
             let CatalogCopy { hosts, policy, .. } = self.io.get_local_catalog().await?;
+            self.state.borrow_mut().cluster_host_count = hosts.len();
             let is_asked = |node| self.sample.as_ref().is_none_or(|it| it.contains(node));
             let hosts = Vec::from_iter(hosts.iter().filter(|it| is_asked(it.0)).map(|it| it.1));
             let generation = self.start_calls(hosts.iter().copied(), &policy);
@@ -423,6 +442,15 @@ impl Surveyor {
         Ok(())
     }
 
+    /// Returns once the hosts can hold the volume, or no answer that may change that is outstanding.
+    pub async fn wait_for_late_hosts(&self, spec: &VolumeSpec) {
+        let deadline = self.io.get_time() + CALL_TIMEOUT;
+        let is_waiting = |it: &Survey| it.check_placement(spec).is_err() && it.has_late_host();
+        while self.io.get_time() < deadline && is_waiting(&self.state.borrow()) {
+            self.io.sleep(Duration::from_millis(20)).await;
+        }
+    }
+
     /// Returns the survey's generation.
     fn start_calls<'a>(
         self: &Rc<Self>,
@@ -441,6 +469,7 @@ impl Surveyor {
                 has_answered: false,
                 is_being_asked: false,
                 has_failed_call: false,
+                answered_at: None,
                 load: DiskLoad::default(),
                 max_available_bytes: 0,
                 images: BTreeSet::new(),

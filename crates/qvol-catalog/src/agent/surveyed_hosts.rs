@@ -29,7 +29,8 @@ pub(super) async fn check_surveyed_hosts(context: &Context) -> Result<(), Failur
     if missing.len() <= MAX_UNSURVEYED_HOST_COUNT {
         return Ok(());
     }
-    let Some(entry) = context.io.get_entry(SURVEYED_KEY).await? else { return Ok(()) };
+    let entries = context.reader.read_prefix(SURVEYED_KEY.into()).await?;
+    let Some(entry) = entries.into_iter().find(|it| it.key == SURVEYED_KEY) else { return Ok(()) };
     let surveyed = decode_hosts(&entry);
     missing.retain(|node, _| !surveyed.contains(node));
     if missing.len() <= MAX_UNSURVEYED_HOST_COUNT {

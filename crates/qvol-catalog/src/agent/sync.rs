@@ -21,7 +21,7 @@ use crate::{
 };
 
 pub(super) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const MAX_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// Holds the store's load at 125 polls a second between those bounds.
 const POLL_INTERVAL_PER_HOST: Duration = Duration::from_millis(8);
 pub(super) const PAGE_SIZE: usize = 1000;

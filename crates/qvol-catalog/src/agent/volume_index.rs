@@ -118,6 +118,10 @@ impl VolumeIndex {
         }
     }
 
+    pub fn count_names(&self) -> usize {
+        self.by_name.len()
+    }
+
     pub fn list_names(&self) -> impl Iterator<Item = &String> {
         self.by_name.keys()
     }

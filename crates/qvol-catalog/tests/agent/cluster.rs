@@ -77,6 +77,8 @@ pub struct Cluster {
     pub rng: fastrand::Rng,
     pub results: BTreeMap<u64, OperationResult>,
     pub listed_entry_count: usize,
+    /// Of the requests that have reached the store.
+    pub request_count: usize,
     /// How long the store's replies take to reach these hosts.
     pub reply_delays: BTreeMap<usize, Duration>,
     /// The index of each agent, with each host that it has called.
@@ -117,6 +119,7 @@ impl Cluster {
             rng: fastrand::Rng::with_seed(seed),
             results: BTreeMap::new(),
             listed_entry_count: 0,
+            request_count: 0,
             reply_delays: BTreeMap::new(),
             host_calls: BTreeSet::new(),
             message_delays: BTreeMap::new(),
@@ -330,6 +333,7 @@ impl Cluster {
     }
 
     fn serve_request(&mut self, index: usize, start_count: u64, token: u64, request: StoreRequest) {
+        self.request_count += 1;
         let is_write = matches!(request, StoreRequest::Commit(_));
         let is_list =
             matches!(&request, StoreRequest::List { prefix, .. } if prefix == CATALOG_PREFIX);

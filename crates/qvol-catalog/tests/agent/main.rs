@@ -1,5 +1,6 @@
 //! The agent against real nodes and the in-memory store. All times are virtual.
 
+mod bursts;
 mod cluster;
 mod deletion;
 mod drains;

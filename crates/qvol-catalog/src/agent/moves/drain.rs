@@ -275,7 +275,7 @@ async fn choose_target(
     let mut staying = VolumeLocation::from(&*status.config).nodes;
     staying.retain(|node| *node != from);
     context.surveyor.survey_hosts(MAX_SURVEY_AGE).await.ok()?;
-    context.surveyor.state.borrow().choose_next_host(
+    context.surveyor.state.borrow_mut().choose_next_host(
         &staying,
         excluded,
         status.config.size_bytes,

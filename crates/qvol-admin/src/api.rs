@@ -35,6 +35,8 @@ const VOLUME_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// In the reply to `GET /v1/node`. Release 0.1.0 does not send it.
 pub(crate) const WIRE_VERSION_HEADER: &str = "qvol-wire-version";
+/// In that reply, the most names that one create may have. Releases through 0.3.0 do not send it.
+pub(crate) const MAX_BATCH_HEADER: &str = "qvol-max-create-batch";
 /// In a `GET /v1/node` of a client that takes the first of several nodes to answer.
 pub(crate) const CHECK_PEERS_HEADER: &str = "qvol-check-peers";
 
@@ -347,7 +349,11 @@ async fn get_node(State(service): Shared, headers: HeaderMap) -> ApiResult<impl 
     }
     let node = service.cluster.node.get_node_id();
     let name = catalog.hosts.get(&node).map_or_else(|| node.to_string(), |host| host.name.clone());
-    Ok(([(WIRE_VERSION_HEADER, WIRE_VERSIONS.end().to_string())], Json(name)))
+    let headers = [
+        (WIRE_VERSION_HEADER, WIRE_VERSIONS.end().to_string()),
+        (MAX_BATCH_HEADER, crate::intents::get_max_create_batch(&catalog).to_string()),
+    ];
+    Ok((headers, Json(name)))
 }
 
 /// The CAs that this node uses, and the certificates of the clients that are connected to it.

@@ -29,7 +29,7 @@ use tokio::{
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{
-    api::{CHECK_PEERS_HEADER, WIRE_VERSION_HEADER},
+    api::{CHECK_PEERS_HEADER, MAX_BATCH_HEADER, WIRE_VERSION_HEADER},
     commands::CommandTarget,
     *,
 };
@@ -96,6 +96,17 @@ impl Client {
 
     pub fn get_volume(&self, name: &str) -> ApiResult<VolumeReport> {
         self.get(&format_path("volumes", name, "")?)
+    }
+
+    /// Returns the most names that the answering node takes in one create or clone request.
+    pub fn get_max_create_batch(&self) -> usize {
+        let read_header = async {
+            let (_, mut connection) = self.connect_to_any().await.ok()?;
+            let response = send_request(&mut connection, Request::get("/v1/node"), Bytes::new());
+            let response = limit_time(READ_TIMEOUT, response).await.ok()?;
+            response.headers().get(MAX_BATCH_HEADER)?.to_str().ok()?.parse().ok()
+        };
+        self.block_on(read_header).unwrap_or(0).max(MAX_CREATE_BATCH)
     }
 
     pub fn create_volumes(&self, request: &CreateRequest) -> ApiResult<Vec<CreateOutcome>> {

@@ -42,7 +42,7 @@ const NEAR_HOST_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CloneRequest {
-    /// At most 1,024. Without any, the request only prepares the image.
+    /// As many as a create takes. Without any, the request only prepares the image.
     pub names: Vec<String>,
     /// Each name is a prefix, which may repeat, and the outcome has the whole name. Needs no store.
     #[serde(default)]

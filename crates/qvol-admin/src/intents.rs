@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use qvol_catalog::{
     IntentError, Operation, OperationReply, OperationResult, StoreHealth, StoreState, VolumeSpec,
 };
-use qvol_core::{Call, CallError, Image, NameKind, NodeId, TenantId, VolumeCall, VolumeSelector};
+use qvol_core::{
+    Call, CallError, CatalogCopy, Image, NameKind, NodeId, TenantId, VolumeCall, VolumeSelector,
+};
 
 use crate::{
     cluster::Coverage, host_samples::sample_hosts, latency::get_unix_time, service::Service, *,
@@ -16,6 +18,12 @@ const STORE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Covers a takeover.
 const RESIZE_TIMEOUT: Duration = Duration::from_secs(8);
 const INTENT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A batch ends with its slowest volume, so a larger cluster takes larger ones. The factor is limited
+/// by what one node and a busy store finish within [`CREATE_TIMEOUT`].
+pub(crate) fn get_max_create_batch(catalog: &CatalogCopy) -> usize {
+    MAX_CREATE_BATCH * (catalog.hosts.len() / 24).clamp(1, 10)
+}
 
 impl Service {
     /// With an `image` they are its clones, and the hosts are its [`VolumeSpec::sampled_hosts`]. `tenant` is what `request.tenant` resolves to.
@@ -28,10 +36,11 @@ impl Service {
     ) -> ApiResult<Vec<CreateOutcome>> {
         let CreateRequest { names, generate_names, size_bytes, nodes, allow_oversize, .. } =
             request;
-        if !(1..=MAX_CREATE_BATCH).contains(&names.len()) || nodes.len() > qvol_core::REPLICA_COUNT
-        {
+        let catalog = self.cluster.get_catalog().await?;
+        let max_count = get_max_create_batch(&catalog);
+        if !(1..=max_count).contains(&names.len()) || nodes.len() > qvol_core::REPLICA_COUNT {
             return Err(ApiError::invalid(format!(
-                "the request has {} names and {} nodes: give 1 to {MAX_CREATE_BATCH} names and at \
+                "the request has {} names and {} nodes: give 1 to {max_count} names and at \
                  most 3 nodes",
                 names.len(),
                 nodes.len()
@@ -40,9 +49,7 @@ impl Service {
         self.check_volume_size(size_bytes, allow_oversize).await?;
         let (image, sampled_hosts) = match image {
             Some((image, hosts)) => (Some(image), hosts),
-            None if generate_names => {
-                (None, sample_hosts(&self.cluster.get_catalog().await?, &nodes, names.len()))
-            }
+            None if generate_names => (None, sample_hosts(&catalog, &nodes, names.len())),
             None => (None, Vec::new()),
         };
         let specs = names.iter().map(|name| VolumeSpec {
@@ -69,7 +76,9 @@ impl Service {
         let (catalog, specs) = (self.catalog.clone(), specs.collect());
         let create =
             async move { Ok(catalog.create_volumes(specs, generate_names, CREATE_TIMEOUT).await?) };
-        tracing::info!(?names, generate_names, size_bytes, "admin request: create");
+        for names in names.chunks(MAX_CREATE_BATCH) {
+            tracing::info!(?names, generate_names, size_bytes, "admin request: create");
+        }
         let results = permit.run_operation(create).await?;
         let ids = Vec::from_iter(results.iter().map(|result| Some(result.as_ref().ok()?.volume)));
         let outcomes = names.into_iter().zip(results).map(|(name, result)| match result {

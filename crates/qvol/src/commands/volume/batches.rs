@@ -1,6 +1,6 @@
 //! What `qvol volume create` and `qvol volume clone` share: the new names, and their outcomes.
 
-use qvol_admin::{ApiError, CreateOutcome, ErrorKind, MAX_CREATE_BATCH};
+use qvol_admin::{ApiError, Client, CreateOutcome, ErrorKind, MAX_CREATE_BATCH};
 
 use crate::commands::admin::*;
 
@@ -34,12 +34,21 @@ impl NamingArgs {
 
     pub fn create_in_batches(
         &self,
+        client: &Client,
         names: &[String],
         mut create_batch: impl FnMut(&[String]) -> anyhow::Result<Vec<CreateOutcome>>,
     ) -> anyhow::Result<Vec<CreateOutcome>> {
         let bar = create_progress_bar(names.len() as u64, "{pos}/{len} volumes")?;
         let mut outcomes: Vec<CreateOutcome> = Vec::new();
-        for batch in names.chunks(MAX_CREATE_BATCH) {
+        let mut remaining = names;
+        while !remaining.is_empty() {
+            // Each batch may go to another node, of another release.
+            let batch_size = match remaining.len() {
+                count @ ..=MAX_CREATE_BATCH => count,
+                count => count.min(client.get_max_create_batch()),
+            };
+            let batch;
+            (batch, remaining) = remaining.split_at(batch_size);
             match create_batch(batch) {
                 Ok(batch_outcomes) => outcomes.extend(batch_outcomes),
                 // Only the output tells the caller the names of the earlier batches.

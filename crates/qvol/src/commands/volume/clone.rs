@@ -58,8 +58,9 @@ impl CloneArgs {
                 wait_for_publication(client, report.publication, advance, output)?;
             }
         };
-        let outcomes = (self.naming)
-            .create_in_batches(&names, |batch| create_with_retries(batch, &mut create_clones))?;
+        let outcomes = (self.naming).create_in_batches(client, &names, |batch| {
+            create_with_retries(batch, &mut create_clones)
+        })?;
         self.naming.report_outcomes(&outcomes, size_bytes, output)
     }
 }

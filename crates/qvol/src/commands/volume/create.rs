@@ -41,12 +41,13 @@ impl CreateArgs {
     }
 
     fn create_all(&self, client: &Client) -> anyhow::Result<Vec<CreateOutcome>> {
-        let mut outcomes = self.naming.create_in_batches(&self.naming.list_names()?, |batch| {
-            Ok(client.create_volumes(&CreateRequest {
-                generate_names: self.naming.generate_name,
-                ..self.placement.build_request(batch, self.size)
-            })?)
-        })?;
+        let mut outcomes =
+            self.naming.create_in_batches(client, &self.naming.list_names()?, |batch| {
+                Ok(client.create_volumes(&CreateRequest {
+                    generate_names: self.naming.generate_name,
+                    ..self.placement.build_request(batch, self.size)
+                })?)
+            })?;
         let is_refused =
             |error: &mut ApiError| self.if_not_exists && error.kind == ErrorKind::Refused;
         for CreateOutcome { name, error } in &mut outcomes {

@@ -22,6 +22,8 @@ use crate::{
 
 pub(super) const CHUNK_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = from_millis(100);
+/// Each extent of a snapshot takes a request. So many short ones may be in flight for each whole chunk.
+const SHORT_READ_FACTOR: usize = 4;
 /// A publication repeats its order more often than this.
 pub(super) const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a failure, the first source of a publication's order gets its next try this much later.
@@ -185,7 +187,8 @@ impl Fetch {
             return None;
         }
         let missing = stored.find_missing_blocks(self.repair_cursor)?;
-        let mut blocks = self.window.find_gap(missing.clone(), max_sent_count)?;
+        let mut blocks =
+            self.window.find_gap(missing.clone(), SHORT_READ_FACTOR * max_sent_count)?;
         let sources = self.list_sources(context);
         if !matches!(stored.record.stage, Stage::Recopying { .. }) {
             self.is_merging = false;
@@ -204,6 +207,11 @@ impl Fetch {
             (ImageSource::Snapshot, Some(data)) => (data, false),
             (ImageSource::Snapshot, None) => (blocks.clone(), true),
         };
+        let is_short = source == ImageSource::Snapshot
+            && read_blocks.end - read_blocks.start <= MAX_ENTRY_BLOCKS / SHORT_READ_FACTOR as u64;
+        if !is_short {
+            self.window.find_gap(missing, max_sent_count)?;
+        }
         if skips_hole && self.count_sent_requests() > 0 {
             return None;
         }

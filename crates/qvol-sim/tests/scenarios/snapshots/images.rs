@@ -184,6 +184,27 @@ fn an_image_spreads_at_the_resync_rate_over_round_trips_of_3_ms() {
 }
 
 #[test]
+fn a_fragmented_snapshot_is_read_with_many_requests_in_flight() {
+    const BLOCK_COUNT: u64 = 3000;
+    let options = WorldOptions { host_count: 4, ..build_options() };
+    let mut cluster = Cluster::new(options, BLOCK_COUNT << 20);
+    let client = cluster.attach_writer(A);
+    for index in 0..BLOCK_COUNT {
+        cluster.write(client, index << 8);
+    }
+    let snapshot = create_snapshot(&mut cluster, "base");
+    detach_client(&mut cluster, client);
+    cluster.link_conditions.latency = [Duration::from_micros(1500); 3];
+    cluster.run_for(2 * SECOND);
+    let request = cluster.build_publish_request(VOLUME, &snapshot, 3);
+    let start_time = cluster.get_time();
+    assert!(cluster.publish_image(D, &request).unwrap().content.data_bytes >= BLOCK_COUNT << 12);
+    let time = cluster.get_time() - start_time;
+    println!("{BLOCK_COUNT} blocks took {time:?}");
+    assert!(time < from_millis(1500), "{BLOCK_COUNT} blocks took {time:?}");
+}
+
+#[test]
 fn a_publication_outlasts_a_fault_of_any_host_at_any_step() {
     for seed in 0..48 {
         println!("seed {seed}");

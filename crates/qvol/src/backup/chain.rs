@@ -3,7 +3,7 @@
 //! The checksum is the sum of a hash of the disk's size, and of each nonzero block with its offset. So it
 //! does not depend on how the files divide the disk, and an incremental export can update its base's.
 
-use std::{num::Wrapping, ops::Range, path::Path};
+use std::{borrow::Cow, num::Wrapping, ops::Range, path::Path};
 
 use anyhow::{Context, bail, ensure};
 use rangemap::RangeMap;
@@ -212,11 +212,11 @@ fn read_run(
     shift: u64,
     on_data: &mut impl FnMut(u64, &[u8]) -> anyhow::Result<()>,
 ) -> anyhow::Result<Wrapping<u64>> {
-    let mut sum = Wrapping(0);
+    let (mut sum, mut buffer) = (Wrapping(0), Vec::new());
     for offset in range.clone().step_by(MAX_READ_BYTES) {
         tools.check_interruption()?;
         let length = (range.end - offset).min(MAX_READ_BYTES as u64) as usize;
-        let mut buffer = vec![0; length];
+        buffer.resize(length, 0);
         file.read_data(&mut buffer, offset.wrapping_add(shift))?;
         sum += hash_blocks(offset, &buffer);
         let blocks = Vec::from_iter(buffer.chunks(BLOCK_BYTES).map(is_zero));
@@ -241,9 +241,11 @@ pub fn hash_blocks(offset: u64, data: &[u8]) -> Wrapping<u64> {
     let blocks = (offset..).step_by(BLOCK_BYTES).zip(data.chunks(BLOCK_BYTES));
     let hashes = blocks.filter(|(_, block)| !is_zero(block)).map(|(seed, block)| {
         // The padding keeps the hash of a disk's last, partial block when the disk grows.
-        let mut padded = [0; BLOCK_BYTES];
-        padded[..block.len()].copy_from_slice(block);
-        Wrapping(XxHash3_64::oneshot_with_seed(seed, &padded))
+        let mut block = Cow::from(block);
+        if block.len() < BLOCK_BYTES {
+            block.to_mut().resize(BLOCK_BYTES, 0);
+        }
+        Wrapping(XxHash3_64::oneshot_with_seed(seed, &block))
     });
     hashes.sum()
 }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
+use indicatif::ProgressBar;
 use qvol_admin::{ApiError, ChangedExtent, Client, Endpoint, SnapshotReport};
 use serde_json::json;
 use tempfile::NamedTempFile;
@@ -111,10 +112,14 @@ impl Export<'_> {
             (checksum, Some(backing_name))
         } else {
             let (objects, source) = self.build_source_name(self.snapshot);
-            let mut arguments: Vec<&dyn AsRef<_>> = vec![&"-Oqcow2", &source, &partial_path];
-            arguments.splice(..0, objects.iter().map(|object| object as _));
-            tools.convert_image(&arguments, size_bytes)?;
-            (self.compute_checksum(&tools, self.snapshot)?, None)
+            let convert_image = || {
+                let mut arguments: Vec<&dyn AsRef<_>> = vec![&"-Oqcow2", &source, &partial_path];
+                arguments.splice(..0, objects.iter().map(|object| object as _));
+                tools.convert_image(&arguments, size_bytes)
+            };
+            let compute_checksum =
+                || self.compute_checksum(&tools, self.snapshot, ProgressBar::hidden());
+            (tools.run_concurrently(convert_image, compute_checksum)?, None)
         };
         let labels = Labels { checksum: Some(checksum), ..labels };
         for name in labels.list_bitmap_names() {
@@ -193,16 +198,22 @@ impl Export<'_> {
         let mut chain = Chain::open(tools, file, false)?;
         let checksum = chain.read_disk(|_, _| Ok(()))?;
         if chain.labels.checksum.is_none() {
-            let expected = self.compute_checksum(tools, snapshot)?;
+            let bar = create_progress_bar(snapshot.size_bytes, "{percent}%")?;
+            let expected = self.compute_checksum(tools, snapshot, bar)?;
             ensure!(checksum == expected, "{} differs from its snapshot", path.display());
         }
         Ok(VerifiedExport { name: path.file_name().unwrap_or_default().into(), chain, checksum })
     }
 
-    fn compute_checksum(&self, tools: &Tools, snapshot: &SnapshotReport) -> anyhow::Result<u64> {
+    fn compute_checksum(
+        &self,
+        tools: &Tools,
+        snapshot: &SnapshotReport,
+        bar: ProgressBar,
+    ) -> anyhow::Result<u64> {
         let (mut arguments, source) = self.build_source_name(snapshot);
         arguments.push(source);
-        compute_snapshot_checksum(tools, &arguments, snapshot.size_bytes)
+        compute_snapshot_checksum(tools, &arguments, snapshot.size_bytes, bar)
     }
 
     /// `qemu-img` writes tables and labels when it closes a file, and exits with 0 even if that fails.
@@ -218,11 +229,12 @@ impl Export<'_> {
             Labels::parse(&file)? == Some(labels) && file.backing_name == backing_name,
             "its header is incomplete"
         );
-        check_tables(tools, &file.path, "qcow2", backing_name.is_some())?;
-        match backing_name {
-            Some(_) => Ok(()),
-            None => Chain::open(tools, file, false)?.read_disk(|_, _| Ok(())).map(drop),
-        }
+        let (path, has_base) = (file.path.clone(), backing_name.is_some());
+        let read_data = || match has_base {
+            true => Ok(()),
+            false => Chain::open(tools, file, false)?.read_disk(|_, _| Ok(())).map(drop),
+        };
+        tools.run_concurrently(|| check_tables(tools, &path, "qcow2", has_base), read_data)
     }
 
     fn build_source_options(&self, snapshot: &SnapshotReport) -> (Vec<String>, serde_json::Value) {

@@ -4,6 +4,7 @@
 
 use std::process::Command;
 
+use indicatif::ProgressBar;
 use serde::Deserialize;
 
 use super::{
@@ -11,7 +12,6 @@ use super::{
     proxy::Proxy,
     tools::Tools,
 };
-use crate::commands::admin::create_progress_bar;
 
 /// An entry of `qemu-img map`.
 #[derive(Deserialize)]
@@ -26,8 +26,8 @@ pub fn compute_snapshot_checksum(
     tools: &Tools,
     arguments: &[String],
     size_bytes: u64,
+    bar: ProgressBar,
 ) -> anyhow::Result<u64> {
-    let bar = create_progress_bar(size_bytes, "{percent}%")?;
     let mut proxy = Proxy::connect(tools, &[&["--read-only".into()], arguments].concat())?;
     let mut command = Command::new("qemu-img");
     let mut process =

@@ -7,7 +7,7 @@ use std::{
     os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
         mpsc::{self, RecvTimeoutError},
     },
@@ -26,6 +26,8 @@ const MAX_ERROR_BYTES: u64 = 1000;
 
 pub struct Tools {
     is_interrupted: Arc<AtomicBool>,
+    /// Stops the other step of [`Self::run_concurrently`].
+    is_cancelled: AtomicBool,
 }
 
 /// Under `nohup`, the command must outlive its terminal.
@@ -42,7 +44,7 @@ impl Tools {
         for signal in list_signals() {
             signal_hook::flag::register(signal, is_interrupted.clone())?;
         }
-        Ok(Self { is_interrupted })
+        Ok(Self { is_interrupted, is_cancelled: false.into() })
     }
 
     /// Lets each signal end the process again. Fails if one has come.
@@ -55,7 +57,27 @@ impl Tools {
 
     pub fn check_interruption(&self) -> anyhow::Result<()> {
         ensure!(!self.is_interrupted.load(Ordering::Relaxed), "interrupted by a signal");
+        ensure!(!self.is_cancelled.load(Ordering::Relaxed), "a concurrent step has failed");
         Ok(())
+    }
+
+    /// Returns the result of `main_step`, or the first error, which interrupts the other step.
+    pub fn run_concurrently<T>(
+        &self,
+        side_step: impl FnOnce() -> anyhow::Result<()> + Send,
+        main_step: impl FnOnce() -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let first_error = OnceLock::new();
+        let record_error = |error| {
+            _ = first_error.set(error);
+            self.is_cancelled.store(true, Ordering::Relaxed);
+        };
+        let result = thread::scope(|scope| {
+            scope.spawn(|| side_step().map_err(record_error));
+            main_step().map_err(record_error)
+        });
+        self.is_cancelled.store(false, Ordering::Relaxed);
+        first_error.into_inner().map_or_else(|| Ok(result.expect("no step has failed")), Err)
     }
 
     /// Returns the standard output.

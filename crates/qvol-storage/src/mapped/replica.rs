@@ -82,6 +82,8 @@ pub struct Replica {
     pub extent_hint: Option<Address>,
     /// The blocks of the last large writes that were adjacent.
     pub write_stream: Range<u64>,
+    /// The small writes in a row that were not found to be first writes.
+    pub overwrite_count: u64,
     /// The end of the last large read.
     pub read_end_block: u64,
 }

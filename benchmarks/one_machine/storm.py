@@ -5,6 +5,7 @@ Then etcd returns under a lock storm. Fails on wrong data, a failed request, a v
 that is not writable within the promised 10 s, or a store that stays out of date.
 """
 
+import argparse
 import base64
 import json
 import os
@@ -101,6 +102,7 @@ class Storm:
             "all", ((volume, sockets[host]) for volume, host in self.frontends.items())
         )
         self.log_paths: list[Path] = []
+        self.released: dict[str, subprocess.Popen[bytes]] = {}
 
     def list_pids(self) -> dict[str, int]:
         nodes = json.loads(self.cluster.run("dev", "status"))["nodes"]
@@ -164,14 +166,15 @@ class Storm:
                 "node", "--format-if-empty", "--credentials", credentials
             )
             with open(directory / f"logs/{name}.log", "a") as log:
-                pid = subprocess.Popen(
+                self.released[name] = subprocess.Popen(
                     ["sh", "-c", 'read -r _; exec "$@"', "-", *command],
                     cwd=directory,
                     stdin=read_end,
                     stdout=log,
                     stderr=log,
                     process_group=0,
-                ).pid
+                )
+            pid = self.released[name].pid
             # With this file, `qvol dev` manages the process as one of its own.
             identity = f"{pid}\n{read_start_ticks(pid)}\n{run_inode}\n{boot_id}"
             (directory / f"run/{name}.pid").write_text(identity)
@@ -179,6 +182,19 @@ class Storm:
         release_time = time.time()
         os.close(write_end)
         return release_time
+
+    def print_exited_nodes(self) -> None:
+        for name, process in self.released.items():
+            if process.poll() is not None:
+                log = (self.cluster.directory / f"logs/{name}.log").read_text()
+                print(f"{name} exited with code {process.returncode}: {log[-500:]}")
+
+    def fetch_metrics(self) -> list[dict[str, float]]:
+        urls = (
+            f"http://{node['status_address']}/metrics" for node in self.nodes.values()
+        )
+        with ThreadPoolExecutor(16) as executor:
+            return list(map(parse_metrics, executor.map(fetch_url, urls)))
 
     def restart_nodes(self, placement: dict[str, set[str]], is_at_once: bool) -> float:
         """Return the longest time from a majority's start to an acknowledged write."""
@@ -243,14 +259,7 @@ class Storm:
 
     def count_store_writes(self) -> list[float]:
         """Return each host's attempts, failed ones included."""
-        urls = (
-            f"http://{node['status_address']}/metrics" for node in self.nodes.values()
-        )
-        with ThreadPoolExecutor(16) as executor:
-            return [
-                metrics["qvol_store_writes_total"]
-                for metrics in map(parse_metrics, executor.map(fetch_url, urls))
-            ]
+        return [metrics["qvol_store_writes_total"] for metrics in self.fetch_metrics()]
 
     def is_store_current(self, placement: dict[str, set[str]]) -> bool:
         """Compare each host's report and each volume's record with `placement`."""
@@ -296,9 +305,8 @@ class Storm:
         print(f"idle resident MiB by node: {format_distribution(sizes)}")
 
 
-def run_storm(
-    cluster: Cluster, node_count: int, volumes_per_node: int, is_at_once: bool
-) -> None:
+def run_storm(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    node_count, storm = arguments.nodes, None
     rack_count = max(node_count // HOSTS_PER_RACK, MIN_RACK_COUNT)
     try:
         with print_duration(f"start {node_count} new nodes in {rack_count} racks"):
@@ -306,19 +314,22 @@ def run_storm(
                 *("dev", "up", "--nodes", node_count, "--racks", rack_count),
                 *("--store", "etcd", "--set", "wal_size=2MiB"),
             )
-        storm = Storm(cluster, volumes_per_node)
+        storm = Storm(cluster, arguments.volumes_per_node)
         storm.create_volumes()
         wait_until("the new volumes are healthy", cluster.is_healthy)
         placement = storm.get_placement()
         storm.kill_everything()
-        longest_delay = storm.restart_nodes(placement, is_at_once)
+        longest_delay = storm.restart_nodes(placement, arguments.at_once)
         storm.verify_writes()
-        storm.time_reports()
-        storm.move_replicas(placement)
-        storm.restore_store()
-        storm.measure_idle_cost()
-        storm.verify_writes()
+        if not arguments.restart_only:
+            storm.time_reports()
+            storm.move_replicas(placement)
+            storm.restore_store()
+            storm.measure_idle_cost()
+            storm.verify_writes()
     finally:
+        if storm:
+            storm.print_exited_nodes()
         subprocess.run(cluster.build_command("dev", "down"), check=False)
     if longest_delay > PROMISED_WRITABLE_SECONDS:
         raise BenchmarkError(
@@ -334,20 +345,28 @@ def main() -> int:
     parser.add_argument(
         "--at-once", action="store_true", help="release all nodes at one instant"
     )
-    parser.add_argument("--log-directory", type=Path, help="where to keep node logs")
+    parser.add_argument(
+        "--restart-only", action="store_true", help="stop after the first verification"
+    )
+    parser.add_argument(
+        "--log-directory",
+        type=Path,
+        help="where to keep node logs; without it, only a failed run keeps them",
+    )
     arguments = parser.parse_args()
     program = (arguments.qvol.resolve(),)
 
     def run_in_directory(directory: Path) -> None:
-        cluster = Cluster(directory, program)
+        log_directory = arguments.log_directory
         try:
-            run_storm(
-                cluster, arguments.nodes, arguments.volumes_per_node, arguments.at_once
-            )
+            run_storm(Cluster(directory, program), arguments)
+        except BenchmarkError:
+            log_directory = log_directory or f"{directory}-logs"
+            print(f"the node logs are in {log_directory}")
+            raise
         finally:
-            logs = directory / "logs"
-            if arguments.log_directory and logs.exists():
-                shutil.copytree(logs, arguments.log_directory, dirs_exist_ok=True)
+            if log_directory and (directory / "logs").exists():
+                shutil.copytree(directory / "logs", log_directory, dirs_exist_ok=True)
 
     return run_scenario(arguments.directory, run_in_directory)
 

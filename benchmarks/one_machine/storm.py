@@ -308,17 +308,21 @@ class Storm:
 def run_storm(cluster: Cluster, arguments: argparse.Namespace) -> None:
     node_count, storm = arguments.nodes, None
     rack_count = max(node_count // HOSTS_PER_RACK, MIN_RACK_COUNT)
+    runtime_directory = Path(f"/dev/shm/{cluster.directory.name}-runtime")
     try:
         with print_duration(f"start {node_count} new nodes in {rack_count} racks"):
             cluster.run(
                 *("dev", "up", "--nodes", node_count, "--racks", rack_count),
                 *("--store", "etcd", "--set", "wal_size=2MiB"),
+                *("--set", f"runtime_directory={runtime_directory}"),
             )
         storm = Storm(cluster, arguments.volumes_per_node)
         storm.create_volumes()
         wait_until("the new volumes are healthy", cluster.is_healthy)
         placement = storm.get_placement()
         storm.kill_everything()
+        if arguments.rebooted:
+            shutil.rmtree(runtime_directory)
         longest_delay = storm.restart_nodes(placement, arguments.at_once)
         storm.verify_writes()
         if not arguments.restart_only:
@@ -331,6 +335,7 @@ def run_storm(cluster: Cluster, arguments: argparse.Namespace) -> None:
         if storm:
             storm.print_exited_nodes()
         subprocess.run(cluster.build_command("dev", "down"), check=False)
+        shutil.rmtree(runtime_directory, ignore_errors=True)
     if longest_delay > PROMISED_WRITABLE_SECONDS:
         raise BenchmarkError(
             f"a volume took {longest_delay:.1f} s to become writable; "
@@ -344,6 +349,11 @@ def main() -> int:
     parser.add_argument("--volumes-per-node", type=int, default=15, help="guest disks")
     parser.add_argument(
         "--at-once", action="store_true", help="release all nodes at one instant"
+    )
+    parser.add_argument(
+        "--rebooted",
+        action="store_true",
+        help="delete the runtime markers before the restart, as a power loss does",
     )
     parser.add_argument(
         "--restart-only", action="store_true", help="stop after the first verification"

@@ -199,7 +199,9 @@ impl CatalogCopy {
     /// Whether the host was removed, and this copy has no record of a later generation. That is no
     /// evidence about a replica: see [`VolumeLocation::list_unremoved_nodes`].
     pub fn is_removed(&self, node: NodeId) -> bool {
-        self.policy.is_banned(node, self.hosts.get(&node).map_or(0, |host| host.generation))
+        // The policy names few hosts, so its lookup is the cheaper one.
+        self.policy.is_banned(node, 0)
+            && self.policy.is_banned(node, self.hosts.get(&node).map_or(0, |host| host.generation))
     }
 
     /// Returns the generation that a removal of `node` must ban: that of its record, or else of a

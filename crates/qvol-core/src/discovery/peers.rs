@@ -25,19 +25,18 @@ pub(crate) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// The last lease round that found a mass outage.
     mass_outage_at: Option<Duration>,
+    was_mass_outage: bool,
 }
 
 impl Peers {
     pub fn set_nodes(&mut self, nodes: &BTreeSet<NodeId>, now: Duration) {
-        self.peers.retain(|node, _| nodes.contains(node));
-        for node in nodes {
-            self.peers.entry(*node).or_insert(Peer {
-                deadline: now + DOWN_TIMEOUT,
-                load: None,
-                may_skip_heartbeat: false,
-            });
+        if !self.peers.keys().eq(nodes) {
+            self.peers.retain(|node, _| nodes.contains(node));
+            let peer = Peer { deadline: now + DOWN_TIMEOUT, load: None, may_skip_heartbeat: false };
+            nodes.iter().for_each(|node| _ = self.peers.entry(*node).or_insert(peer.clone()));
         }
-        if self.is_mass_outage(now) {
+        self.was_mass_outage = self.is_mass_outage(now);
+        if self.was_mass_outage {
             self.mass_outage_at = Some(now);
         }
     }
@@ -93,13 +92,18 @@ impl Peers {
     /// Whether absence starts no replacement. Hosts do not all return at once, so the last of them
     /// get `replace_delay` from the end of a mass outage.
     pub fn is_replacement_suspended(&self, now: Duration, replace_delay: Duration) -> bool {
-        self.is_mass_outage(now) || self.mass_outage_at.is_some_and(|at| now - at < replace_delay)
+        self.mass_outage_at.is_some_and(|at| now - at < replace_delay) || self.is_mass_outage(now)
+    }
+
+    /// Whether the last lease round found a mass outage. Unlike a count, this does not visit the peers.
+    pub fn was_mass_outage(&self) -> bool {
+        self.was_mass_outage
     }
 
     /// Whether so many peers are down that they are more likely cut off than lost. Replacing their
     /// replicas would then fill the remaining disks and links for nothing.
-    pub fn is_mass_outage(&self, now: Duration) -> bool {
-        let down_count = self.peers.keys().filter(|node| self.is_down(**node, now)).count();
+    fn is_mass_outage(&self, now: Duration) -> bool {
+        let down_count = self.peers.values().filter(|peer| now > peer.deadline).count();
         down_count > 2 && down_count * 4 > self.peers.len()
     }
 }

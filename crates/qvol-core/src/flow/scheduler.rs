@@ -279,9 +279,9 @@ impl<K: Copy + Ord, T> Scheduler<K, T> {
     }
 
     /// Returns the items of one flow, the newest first.
-    pub fn list_newest(&self, key: K) -> impl Iterator<Item = &T> {
-        let items = self.flows.get(&key).into_iter().flat_map(|flow| flow.items.iter().rev());
-        items.map(|queued| &queued.item)
+    pub fn list_newest(&mut self, key: K) -> impl Iterator<Item = &mut T> {
+        let flow = self.flows.get_mut(&key).into_iter();
+        flow.flat_map(|flow| flow.items.iter_mut().rev()).map(|queued| &mut queued.item)
     }
 
     pub fn get_backlog(&self, key: K) -> Backlog {

@@ -18,6 +18,8 @@ use crate::{
 /// unchanged sends one only with the idle leases.
 pub(super) const HEARTBEAT_ROUNDS: u32 = 4;
 const MIN_REPLACE_DELAY_FOR_SKIPPING: Duration = Duration::from_secs(20);
+/// From this many peers on, heartbeats are most of an idle host's work, so it leaves out every second one.
+const MIN_PEER_COUNT_FOR_SKIPPING: usize = 32;
 /// A node with fewer peers than this may not hear of changes through them, so it also asks random hosts.
 const MIN_PEER_COUNT: usize = 4;
 const RANDOM_HOST_INTERVAL: Duration = Duration::from_secs(2);
@@ -51,6 +53,8 @@ pub(super) struct Gossip {
     /// The stamps and host digest that heartbeats carry, and when either last changed.
     state: (Vec<Stamp>, u64),
     state_changed_at: Duration,
+    /// The last lease round found that every second heartbeat may be left out.
+    is_skipping: bool,
     /// While this host starts, when each host was last sent a heartbeat with the present disks.
     heartbeat_sent_at: BTreeMap<NodeId, Duration>,
 }
@@ -94,6 +98,8 @@ impl Gateway {
             (self.gossip.state, self.gossip.state_changed_at) = (state, context.now);
         }
         let has_changed = context.get_elapsed(self.gossip.state_changed_at) < IDLE_LEASE_INTERVAL;
+        self.gossip.is_skipping = context.is_overloaded
+            || (!has_changed && context.peers.get_count() >= MIN_PEER_COUNT_FOR_SKIPPING);
         let round_count = if has_changed && !context.is_overloaded {
             HEARTBEAT_ROUNDS
         } else {
@@ -103,7 +109,7 @@ impl Gateway {
             let may_skip = self.context.peers.take_skipped_heartbeat(*node)
                 || (self.gossip.heartbeat_sent_at.contains_key(node)
                     && !self.broadcast_graph.is_link_up(*node));
-            if !may_skip || !self.context.is_overloaded {
+            if !may_skip || !self.gossip.is_skipping {
                 self.send_heartbeat(*node);
             }
         }
@@ -167,11 +173,11 @@ impl Gateway {
         let is_known = !disks.is_empty() && disks.iter().all(|disk| disk.is_checked);
         let usable_disks = self.shards.list_usable_disks(context);
         // A mass outage has to be noticed well within `replace_delay`.
-        let may_skip_next = context.is_overloaded
+        let may_skip_next = self.gossip.is_skipping
             && context.settings.replace_delay >= MIN_REPLACE_DELAY_FOR_SKIPPING;
         let heartbeat = Heartbeat {
             may_skip_next,
-            is_mass_outage: context.peers.is_mass_outage(context.now),
+            is_mass_outage: context.peers.was_mass_outage(),
             disks,
             introduction: context.directory.get_own_host().filter(|_| !is_known).cloned(),
             host_digest: context.directory.get_host_digest(),

@@ -24,7 +24,7 @@ pub struct Heartbeat {
     pub load: crate::DiskLoad,
     /// The sender shares a volume with the receiver, and takes it for down without its heartbeats.
     pub is_to_peer: bool,
-    /// The sender is overloaded, and may leave out its next heartbeat.
+    /// The sender is overloaded or idle, and may leave out its next heartbeat.
     pub may_skip_next: bool,
     /// Many of the sender's peers are down. A standalone frontend has too few peers to see that.
     pub is_mass_outage: bool,

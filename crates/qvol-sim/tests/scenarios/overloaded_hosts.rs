@@ -173,3 +173,22 @@ fn a_host_that_keeps_pausing_declines_its_controller() {
         cluster.run_until(TIMEOUT, |world| world.get_controller(VOLUME) == node);
     }
 }
+
+#[test]
+fn idle_host_with_many_peers_leaves_out_every_second_heartbeat() {
+    let host_count = 37;
+    let mut options = WorldOptions { host_count, ..build_options() };
+    options.settings.replace_delay = from_millis(60_000);
+    let mut cluster = Cluster::new(options, 16 * 4096);
+    let placements = Vec::from_iter((D..host_count).step_by(2).map(|it| vec![A, it, it + 1]));
+    cluster.create_volumes(4096, &placements);
+    cluster.run_for(from_millis(10_000));
+    let is_heartbeat = |message: &Message| matches!(message, Message::Heartbeat(_));
+    let rule = cluster.intercept(Action::Watch, &[A], &[B], is_heartbeat);
+    cluster.run_for(from_millis(16_000));
+    // The flag extends the receiver's timeout by the heartbeat that is left out.
+    let has_flag =
+        |message: &Message| matches!(message, Message::Heartbeat(it) if it.may_skip_next);
+    let flags = Vec::from_iter(cluster.get_matches(rule).iter().map(|it| has_flag(&it.message)));
+    assert_eq!(flags, [true; 4]);
+}

@@ -8,7 +8,11 @@ use std::{
 use qvol_core::{ClusterId, NodeId, TenantId};
 use ring::digest;
 use rustls::pki_types::CertificateDer;
-use x509_parser::x509::{AttributeTypeAndValue, X509Name};
+use x509_parser::{
+    certificate::X509CertificateParser,
+    nom::Parser,
+    x509::{AttributeTypeAndValue, X509Name},
+};
 
 use super::Permission;
 
@@ -114,8 +118,9 @@ pub(super) struct Leaf {
 }
 
 pub(super) fn parse_certificate(der: &[u8]) -> Result<Leaf, String> {
-    let (_, certificate) =
-        x509_parser::parse_x509_certificate(der).map_err(|error| error.to_string())?;
+    // Each handshake calls this, and rustls checks the extensions.
+    let mut parser = X509CertificateParser::new().with_deep_parse_extensions(false);
+    let (_, certificate) = parser.parse(der).map_err(|error| error.to_string())?;
     let subject = certificate.subject();
     let role = get_first_text(subject.iter_organizational_unit())
         .and_then(|unit| Role::ALL.into_iter().find(|role| role.as_str() == unit))

@@ -174,6 +174,7 @@ pub struct Links {
     now: Instant,
     /// When to look at timeouts and redials.
     next_maintenance_time: Instant,
+    next_certificate_check_time: Instant,
     random: fastrand::Rng,
     log: FailureLog,
     metrics: LinkMetrics,
@@ -306,6 +307,7 @@ impl Links {
             start_time: now,
             now,
             next_maintenance_time: now,
+            next_certificate_check_time: now,
             random: fastrand::Rng::with_seed(RandomState::new().hash_one(id)),
             log: FailureLog::default(),
             metrics: LinkMetrics::default(),
@@ -489,11 +491,15 @@ impl Links {
     }
 
     fn run_maintenance(&mut self) {
-        self.next_maintenance_time = self.now + MAX_MAINTENANCE_INTERVAL;
+        // Each dial schedules a maintenance, so the checks of all certificates have their own time.
+        if self.now >= self.next_certificate_check_time {
+            self.next_certificate_check_time = self.now + MAX_MAINTENANCE_INTERVAL;
+            self.close_untrusted_connections();
+            self.expire_connections_before_rotation();
+        }
+        self.next_maintenance_time = self.next_certificate_check_time;
         // Retries an accept that failed, for example for lack of descriptors.
         self.accept_connections();
-        self.close_untrusted_connections();
-        self.expire_connections_before_rotation();
         self.close_expired_connections();
         self.request_overdue_dial_backs();
         self.dial_seeds();

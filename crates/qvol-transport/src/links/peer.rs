@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qvol_core::{
-    Channel, Endpoint, MAX_MESSAGE_BYTES, NodeId, VolumeId,
+    Channel, Endpoint, MAX_MESSAGE_BYTES, Message, NodeId, VolumeId,
     flow::{MAX_LIGHT_BYTES, Scheduler},
 };
 
@@ -15,7 +15,7 @@ pub const MAX_LINK_QUEUE_BYTES: usize = 64 << 20;
 /// For all links together. Past it, the queue that has not moved for the longest is dropped.
 pub const MAX_TOTAL_QUEUE_BYTES: usize = 256 << 20;
 
-/// How many queued messages a new one is compared with while its link is not up.
+/// How many queued messages a new one is compared with.
 const DUPLICATE_WINDOW: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,6 +102,15 @@ impl Peers {
         let used_bytes = link.queue.get_total_backlog().cost + link.queue.get_backlog(flow).cost;
         if size > MAX_MESSAGE_BYTES || used_bytes as usize + size > MAX_LINK_QUEUE_BYTES {
             return false;
+        }
+        // A heartbeat is the sender's whole state, and each outdated one would get a witness report.
+        let is_heartbeat = |it: &Envelope| matches!(it.message, Message::Heartbeat(_));
+        if is_heartbeat(&message)
+            && let Some(queued) =
+                link.queue.list_newest(flow).take(DUPLICATE_WINDOW).find(|it| is_heartbeat(it))
+        {
+            *queued = message;
+            return true;
         }
         // Retransmissions would pile up behind a slow handshake, and each would get an answer.
         if link.sender.is_none()

@@ -16,6 +16,10 @@ use crate::wire::Envelope;
 /// A request is repeated only after this many scheduling delays, or after [`MAX_INTERVAL`].
 const DELAY_FACTOR: u32 = 32;
 const MAX_INTERVAL: Duration = Duration::from_millis(400);
+/// A round trip between starved hosts waits for this many threads, which can take longer than that.
+const ROUND_TRIP_DELAY_COUNT: u32 = 6;
+/// The default `failure_timeout`, within which a candidate needs a quorum of pre-votes.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 const MAX_REQUEST_COUNT: usize = 16;
 
 /// The requests that were lately queued for one connection, oldest first.
@@ -35,7 +39,8 @@ impl RecentRequests {
         if !is_repeated_until_answered(&envelope.message) {
             return true;
         }
-        let interval = (scheduling_delay * DELAY_FACTOR).min(MAX_INTERVAL);
+        let round_trip = (scheduling_delay * ROUND_TRIP_DELAY_COUNT).min(MAX_ROUND_TRIP);
+        let interval = (scheduling_delay * DELAY_FACTOR).min(MAX_INTERVAL).max(round_trip);
         self.requests.retain(|(queued_at, _)| now < *queued_at + interval);
         if self.requests.iter().any(|(_, request)| request == envelope) {
             return false;

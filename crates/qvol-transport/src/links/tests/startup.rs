@@ -55,3 +55,25 @@ fn host_without_a_backlog_dials_a_lower_id_at_once() {
     let mut host = StartingHost::new(MIN_HANDSHAKE_BACKLOG - 1);
     assert!(host.send_and_check_dial(-1, build_control_message(0)));
 }
+
+#[test]
+fn only_the_newest_heartbeat_waits_for_a_handshake() {
+    let build_heartbeat = |host_digest| {
+        Message::Heartbeat(Box::new(qvol_core::Heartbeat {
+            disks: Vec::new(),
+            introduction: None,
+            host_digest,
+            load: Default::default(),
+            is_to_peer: true,
+            may_skip_next: false,
+            is_mass_outage: false,
+        }))
+    };
+    let cluster = Cluster::new();
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    a.learn_address(&b);
+    let messages = [build_heartbeat(1), build_control_message(7), build_heartbeat(2)];
+    messages.iter().for_each(|message| a.links.send(b.id, message.clone()));
+    run_until([&mut a, &mut b], |[_, b]| b.list_messages().contains(&&messages[1]));
+    assert_eq!(b.list_messages(), [&messages[2], &messages[1]]);
+}

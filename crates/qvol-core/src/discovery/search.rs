@@ -268,15 +268,6 @@ impl Searches {
     }
 }
 
-/// A broadcast that this host passes on.
-#[derive(Clone, Debug, Hash)]
-struct Forwarded {
-    broadcast: Arc<Broadcast>,
-    hop_count: u8,
-    /// The neighbors that have sent it here, and so do not need it.
-    senders: Vec<NodeId>,
-}
-
 /// Passes each broadcast on to this host's neighbors, once.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct BroadcastGraph {
@@ -289,8 +280,7 @@ pub(crate) struct BroadcastGraph {
     widened_at: Option<Duration>,
     /// Since when too few neighbors have answered.
     silent_since: Option<Duration>,
-    /// By origin and token.
-    queue: BTreeMap<(NodeId, u64), Forwarded>,
+    queue: Vec<(Arc<Broadcast>, u8)>,
     /// The origins and tokens of the current and the previous [`DUPLICATE_WINDOW`].
     seen: [BTreeSet<(NodeId, u64)>; 2],
     rotated_at: Duration,
@@ -299,7 +289,7 @@ pub(crate) struct BroadcastGraph {
     counted_since: Duration,
     forwarded_at: Option<Duration>,
     /// The last batch, and its receivers. Neighbors that replace them get it too.
-    last_batch: Option<(Vec<Forwarded>, BTreeSet<NodeId>)>,
+    last_batch: Option<(BroadcastBatch, BTreeSet<NodeId>)>,
     /// Each with its hop count, and the time until which it is retained.
     retained: VecDeque<(Arc<Broadcast>, u8, Duration)>,
     retained_bytes: usize,
@@ -389,7 +379,7 @@ impl BroadcastGraph {
     }
 
     /// Records a batch from `from`, and returns the reply that shows `from` that this host is up. A
-    /// neighbor of the base degree needs none, because it gets each of this host's batches.
+    /// neighbor of the base degree needs none, because it gets each broadcast back.
     pub fn acknowledge_batch(
         &mut self,
         id: NodeId,
@@ -442,21 +432,14 @@ impl BroadcastGraph {
         self.is_link_up.iter().filter(|(_, is_up)| **is_up).map(|(node, _)| *node)
     }
 
-    /// `from` is the neighbor that has sent `broadcast`, or this host.
-    pub fn enqueue_broadcast(&mut self, from: NodeId, broadcast: &Arc<Broadcast>, hop_count: u8) {
+    pub fn enqueue_broadcast(&mut self, broadcast: &Arc<Broadcast>, hop_count: u8) {
         let key = (broadcast.origin, broadcast.token);
-        if let Some(queued) = self.queue.get_mut(&key) {
-            if !queued.senders.contains(&from) {
-                queued.senders.push(from);
-            }
-            return;
-        }
-        let has_room = self.queue.len() < MAX_QUEUED_COUNT && self.seen[0].len() < MAX_SEEN_COUNT;
+        let [current, previous] = &mut self.seen;
+        let has_room = self.queue.len() < MAX_QUEUED_COUNT && current.len() < MAX_SEEN_COUNT;
         let is_valid = hop_count < MAX_HOP_COUNT && broadcast.targets.len() <= MAX_TARGET_COUNT;
-        if has_room && is_valid && !self.seen[1].contains(&key) && self.seen[0].insert(key) {
+        if has_room && is_valid && !previous.contains(&key) && current.insert(key) {
             self.recent_counts[0] += 1;
-            let (broadcast, senders) = (broadcast.clone(), vec![from]);
-            self.queue.insert(key, Forwarded { broadcast, hop_count: hop_count + 1, senders });
+            self.queue.push((broadcast.clone(), hop_count + 1));
         }
     }
 
@@ -487,7 +470,7 @@ impl BroadcastGraph {
     /// Returns the broadcasts that are new to this host, if it is time to pass them on.
     pub fn take_batch(&mut self, now: Duration) -> Option<Vec<Arc<Broadcast>>> {
         self.remove_expired(now);
-        let is_urgent = self.queue.values().any(|it| it.broadcast.is_urgent);
+        let is_urgent = self.queue.iter().any(|(broadcast, _)| broadcast.is_urgent);
         let interval = if is_urgent { FORWARD_INTERVAL } else { self.get_forward_interval() };
         if self.queue.is_empty() || self.forwarded_at.is_some_and(|at| now < at + interval) {
             return None;
@@ -496,14 +479,14 @@ impl BroadcastGraph {
         if responsive_count / WIDENING_FACTOR >= MIN_USABLE_NEIGHBOR_COUNT as u64 {
             self.widening_count = self.widening_count.saturating_sub(1);
         }
-        let batch = Vec::from_iter(take(&mut self.queue).into_values());
-        for Forwarded { broadcast, hop_count, .. } in &batch {
+        let batch = BroadcastBatch::from(take(&mut self.queue));
+        for (broadcast, hop_count) in batch.iter() {
             if broadcast.is_retained() {
                 self.retained_bytes += broadcast.estimate_bytes();
                 self.retained.push_back((broadcast.clone(), *hop_count, now + RETENTION_TIME));
             }
         }
-        let broadcasts = batch.iter().map(|it| it.broadcast.clone()).collect();
+        let broadcasts = batch.iter().map(|(broadcast, _)| broadcast.clone()).collect();
         self.forwarded_at = Some(now);
         let (_, receivers) = self.last_batch.replace((batch, BTreeSet::new())).unwrap_or_default();
         self.current_neighbors.retain(|node| receivers.contains(node));
@@ -523,7 +506,7 @@ impl BroadcastGraph {
         if self.last_batch.is_some() && self.widen_if_silent(host_count, now) {
             nodes.extend(self.add_receivers(id, directory, true));
         }
-        let Some((_, receivers)) = &self.last_batch else { return Vec::new() };
+        let Some((batch, receivers)) = &self.last_batch else { return Vec::new() };
         if take(&mut self.has_reconnected_receiver) && !self.retained.is_empty() {
             let outdated = receivers.difference(&self.current_neighbors);
             nodes.extend(outdated.filter(|node| self.is_link_up(**node)));
@@ -537,24 +520,22 @@ impl BroadcastGraph {
             });
             messages.extend(failed.map(|node| (*node, Message::Broadcasts(<_>::default()))));
         }
-        messages.extend(nodes.into_iter().map(|node| (node, self.build_batch_message(node))));
+        let mut replay = None;
+        for node in nodes {
+            let needs_replay = !self.has_link_failed(node) && self.current_neighbors.insert(node);
+            let batch = match needs_replay {
+                true => replay.get_or_insert_with(|| self.build_replay(batch)),
+                false => batch,
+            };
+            messages.push((node, Message::Broadcasts(batch.clone())));
+        }
         messages
     }
 
-    /// The message may be empty, and then only shows `node` that this host is up.
-    fn build_batch_message(&mut self, node: NodeId) -> Message {
-        let needs_retained = !self.has_link_failed(node) && self.current_neighbors.insert(node);
-        let retained = self.retained.iter().take_while(|_| needs_retained);
-        let last = self.last_batch.iter().flat_map(|(batch, _)| batch).filter(|it| {
-            if needs_retained && it.broadcast.is_retained() {
-                false
-            } else {
-                !it.senders.contains(&node)
-            }
-        });
-        let batch = (retained.map(|(broadcast, hop_count, _)| (broadcast.clone(), *hop_count)))
-            .chain(last.map(|it| (it.broadcast.clone(), it.hop_count)));
-        Message::Broadcasts(batch.collect())
+    /// Returns the retained broadcasts, and the others of `last_batch`.
+    fn build_replay(&self, last_batch: &BroadcastBatch) -> BroadcastBatch {
+        let retained = self.retained.iter().map(|(it, hop_count, _)| (it.clone(), *hop_count));
+        retained.chain(last_batch.iter().filter(|(it, _)| !it.is_retained()).cloned()).collect()
     }
 
     /// Returns the neighbors that become receivers of the last batch.
@@ -607,7 +588,7 @@ mod tests {
                 checks: None,
                 is_urgent: false,
             };
-            graph.enqueue_broadcast(origin, &broadcast.into(), 0);
+            graph.enqueue_broadcast(&broadcast.into(), 0);
         }
         let rounds = (0..20_000).step_by(50).map(from_millis).filter_map(|now| {
             let target = SearchTarget::Name(u32::from(now == from_millis(100)));
@@ -628,7 +609,7 @@ mod tests {
         let mut graph = BroadcastGraph::default();
         graph.set_scheduling_delay(from_millis(25));
         let is_forwarded = [(0, true), (100, false), (101, true)].map(|(token, has_check)| {
-            graph.enqueue_broadcast(NodeId(1), &build_broadcast(token, has_check), 0);
+            graph.enqueue_broadcast(&build_broadcast(token, has_check), 0);
             graph.take_batch(from_millis(token)).is_some()
         });
         assert_eq!(is_forwarded, [true, false, true]);
@@ -645,7 +626,7 @@ mod tests {
         let (id, mut graph) = (NodeId::from_name("node0"), BroadcastGraph::default());
         for tick in 0..40 {
             let now = from_millis(125 * tick);
-            graph.enqueue_broadcast(NodeId(1), &build_broadcast(tick, true), 0);
+            graph.enqueue_broadcast(&build_broadcast(tick, true), 0);
             let batch = graph.take_batch(now).unwrap();
             let messages = graph.build_messages(id, &directory, now);
             assert!(

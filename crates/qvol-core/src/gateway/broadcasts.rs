@@ -35,7 +35,7 @@ impl Gateway {
                     checks: None,
                     is_urgent,
                 });
-                self.broadcast_graph.enqueue_broadcast(context.id, &broadcast, 0);
+                self.broadcast_graph.enqueue_broadcast(&broadcast, 0);
             }
             Some(SearchRound { targets, .. }) => {
                 let connected = self.broadcast_graph.list_connected_hosts();
@@ -60,7 +60,7 @@ impl Gateway {
     }
 
     /// A disk that has just opened may hold a volume whose search or check has passed this host.
-    pub(super) fn answer_early_broadcasts(&mut self) {
+    pub(super) fn answer_retained_broadcasts(&mut self) {
         let broadcasts = self.broadcast_graph.list_retained();
         self.answer_broadcasts(&broadcasts);
         self.answer_broadcast_checks(&broadcasts);
@@ -76,7 +76,7 @@ impl Gateway {
             if let Some(host) = &broadcast.host {
                 self.context.directory.merge_host(broadcast.origin, host);
             }
-            self.broadcast_graph.enqueue_broadcast(from, broadcast, *hop_count);
+            self.broadcast_graph.enqueue_broadcast(broadcast, *hop_count);
         }
     }
 

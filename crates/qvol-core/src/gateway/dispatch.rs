@@ -123,7 +123,7 @@ impl Gateway {
             Message::Broadcasts(batch) => self.handle_broadcasts(from, &batch),
             Message::StartSearch(targets) => self.start_frontend_search(from, &targets),
             Message::CheckNames { token, checks } => self.answer_name_checks(from, token, &checks),
-            Message::StartNameChecks(checks) => self.broadcast_checks_for(from, checks, false),
+            Message::StartNameChecks(checks) => self.broadcast_checks_for(from, checks),
             Message::FindName { name, token } => self.answer_name_query(from, name, token),
             Message::FindStoredName { name, token } => {
                 self.enqueue_store_query(NameQuery { from, name, token })
@@ -308,7 +308,7 @@ impl Gateway {
         let (volume, epoch) = (location.config.volume, location.config.version.epoch);
         self.send_to_holders(volume, &Message::Location(location.clone()));
         let context = &mut self.context;
-        self.lookups.is_dirty = true;
+        self.lookups.mark_dirty(&location.config.name);
         let is_deleted = location.is_committed && location.config.is_deleted;
         if self
             .controllers

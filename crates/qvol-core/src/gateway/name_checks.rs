@@ -164,7 +164,7 @@ impl Gateway {
 
     fn broadcast_checks(&mut self, checks: &[NameCheck]) {
         if self.is_host() {
-            return self.broadcast_checks_for(self.context.id, checks.to_vec(), false);
+            return self.broadcast_checks_for(self.context.id, checks.to_vec());
         }
         let context = &mut self.context;
         let connected = self.broadcast_graph.list_connected_hosts();
@@ -176,23 +176,12 @@ impl Gateway {
     }
 
     /// `requester` is this host, or a standalone frontend that is connected to it.
-    pub(super) fn broadcast_checks_for(
-        &mut self,
-        requester: NodeId,
-        checks: Vec<NameCheck>,
-        is_early: bool,
-    ) {
+    pub(super) fn broadcast_checks_for(&mut self, requester: NodeId, checks: Vec<NameCheck>) {
         let (origin, token) = (self.context.id, self.context.allocate_token());
         let checks = Some((requester, checks));
-        let broadcast = Broadcast {
-            origin,
-            token,
-            host: None,
-            targets: Vec::new(),
-            checks,
-            is_urgent: !is_early,
-        };
-        self.broadcast_graph.enqueue_broadcast(origin, &Arc::new(broadcast), 0);
+        let broadcast =
+            Broadcast { origin, token, host: None, targets: Vec::new(), checks, is_urgent: true };
+        self.broadcast_graph.enqueue_broadcast(&Arc::new(broadcast), 0);
         self.advance_broadcasts();
     }
 

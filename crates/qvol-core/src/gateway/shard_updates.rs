@@ -34,7 +34,7 @@ impl Gateway {
         }
         if was_opening {
             self.gossip.forget_heartbeats(None);
-            self.answer_early_broadcasts();
+            self.answer_retained_broadcasts();
         }
         if update.starts_whole_state {
             self.send_gateway_update(slot, self.witnesses.list_by_node());

@@ -16,7 +16,7 @@ use qvol_core::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Envelope, Frame, write_header};
+use super::{Envelope, Frame, broadcasts, write_header};
 use crate::error::ConnectionError;
 
 /// Bounds the fields that a body may lack, so that a short frame cannot claim a long list.
@@ -49,6 +49,8 @@ macro_rules! define_message_kinds {
 
 const PING_KIND: u16 = 1;
 const PONG_KIND: u16 = 2;
+/// [`broadcasts`] has faster code for this row.
+const BROADCASTS_KIND: u16 = 48;
 
 define_message_kinds! {
     16 (address, entry, commit_index, snapshot_sequence, is_space_short):
@@ -83,6 +85,9 @@ pub(super) fn write_frame(
     output: &mut impl Write,
 ) -> Option<Result<(), ConnectionError>> {
     match frame {
+        Frame::Message(Envelope { from, to, message: Broadcasts(batch), .. }) => {
+            Some(broadcasts::write_batch(BROADCASTS_KIND, (*from, *to), batch, output))
+        }
         Frame::Message(envelope) => write_message(envelope, output),
         Frame::Ping => Some(write_fields(PING_KIND, &(), output)),
         Frame::Pong { ping_count } => Some(write_fields(PONG_KIND, ping_count, output)),
@@ -98,6 +103,9 @@ pub(super) fn decode_frame(kind: u16, body: &[u8]) -> Result<Option<Frame>, Conn
     Ok(match kind {
         PING_KIND => Some(Frame::Ping),
         PONG_KIND => Some(Frame::Pong { ping_count: decode_fields(body)? }),
+        BROADCASTS_KIND if let Ok(envelope) = broadcasts::decode_batch(body) => {
+            Some(Frame::Message(envelope))
+        }
         _ => match decode_message(kind, body) {
             // Postcard reports a variant of a later release in this way.
             Err(Error::SerdeDeCustom) => None,

@@ -2,6 +2,7 @@
 //! and that many bytes. Each side's first frame is a [`Hello`]. All others are a [`Frame`], and start
 //! with its little-endian `u16` kind.
 
+mod broadcasts;
 mod compact;
 mod decoder;
 #[cfg(test)]

@@ -19,10 +19,21 @@ enum Kind {
     Other,
 }
 
+/// The state of a disk's files after a request has failed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FailureCause {
+    MovedFile,
+    /// The file system fails each later request without sending it to the device.
+    Shutdown,
+    Unknown,
+}
+
 pub struct ForeignFlushes {
     watch: Arc<FlushWatch>,
-    /// By tag.
-    running: FxHashMap<usize, Kind>,
+    /// By tag. Each has the `is_shut_down` of its start.
+    running: FxHashMap<usize, (Kind, bool)>,
+    /// The cause of the last failure is [`FailureCause::Shutdown`].
+    is_shut_down: bool,
     /// They have succeeded. Each has the watch's started count at its completion.
     held: VecDeque<(usize, Kind, u64)>,
     /// The failures that a sync has reported.
@@ -31,7 +42,8 @@ pub struct ForeignFlushes {
 
 impl ForeignFlushes {
     pub fn new(watch: Arc<FlushWatch>) -> Self {
-        Self { watch, running: FxHashMap::default(), held: VecDeque::new(), reported_count: 0 }
+        let (running, held) = Default::default();
+        Self { watch, running, is_shut_down: false, held, reported_count: 0 }
     }
 
     pub fn record_start(&mut self, tag: usize, request: &Request) {
@@ -45,21 +57,26 @@ impl ForeignFlushes {
             }
             _ => return,
         };
-        self.running.insert(tag, kind);
+        self.running.insert(tag, (kind, self.is_shut_down));
     }
 
     /// Returns whether the completion is held until [`Self::pop_completion`] returns `tag`. A failure
-    /// is passed on to the other disks of the device, unless `has_moved_file` explains it.
+    /// is passed on to the other disks of the device, unless its cause rules out a failed flush.
     pub fn record_completion(
         &mut self,
         tag: usize,
         result: &DiskResult,
-        has_moved_file: impl FnOnce() -> bool,
+        find_cause: impl FnOnce() -> FailureCause,
     ) -> bool {
-        let Some(kind) = self.running.remove(&tag) else { return false };
+        let Some((kind, was_shut_down)) = self.running.remove(&tag) else { return false };
         let is_write = matches!(kind, Kind::DurableWrite(_));
-        if result.as_ref().is_err_and(|it| it.may_be_failed_flush(is_write)) && !has_moved_file() {
-            self.watch.report_failure();
+        if result.as_ref().is_err_and(|it| it.may_be_failed_flush(is_write)) {
+            let cause = find_cause();
+            self.is_shut_down = cause == FailureCause::Shutdown;
+            // A request that started before the shutdown may have caused it, by a failed flush.
+            if cause == FailureCause::Unknown || (self.is_shut_down && !was_shut_down) {
+                self.watch.report_failure();
+            }
         }
         let is_held = result.is_ok() && kind != Kind::Other;
         self.held.extend(is_held.then(|| (tag, kind, self.watch.get_started_count())));
@@ -97,7 +114,7 @@ mod tests {
     /// Returns whether `request` succeeds, unless it is still held.
     fn complete_request(flushes: &mut ForeignFlushes, request: &Request) -> Option<bool> {
         flushes.record_start(0, request);
-        assert!(flushes.record_completion(0, &Ok(Response::Done), || false));
+        assert!(flushes.record_completion(0, &Ok(Response::Done), || FailureCause::Unknown));
         flushes.pop_completion().map(|(_, result)| result.is_ok())
     }
 
@@ -129,8 +146,18 @@ mod tests {
         let [own, other] = [(); 2].map(|()| FlushWatch::new(&file, || {}).unwrap());
         let mut flushes = ForeignFlushes::new(own);
         flushes.record_start(0, &WRITE);
-        flushes.record_completion(0, &Err(DiskError::NoSpace), || false);
+        flushes.record_completion(0, &Err(DiskError::NoSpace), || FailureCause::Unknown);
         assert_eq!(other.get_failure_count(), 1);
+
+        // Only request 2 starts after the shutdown is known.
+        let failure = Err(DiskError::Failed("EIO".into()));
+        (0..2).for_each(|tag| flushes.record_start(tag, &WRITE));
+        flushes.record_completion(0, &failure, || FailureCause::Shutdown);
+        flushes.record_start(2, &WRITE);
+        (1..3).for_each(|tag| {
+            _ = flushes.record_completion(tag, &failure, || FailureCause::Shutdown)
+        });
+        assert_eq!(other.get_failure_count(), 3);
     }
 
     #[test]

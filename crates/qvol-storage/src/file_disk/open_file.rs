@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use rustix::{
     fs::{FallocateFlags, fallocate},
-    io::{ReadWriteFlags, pread, pwritev2, retry_on_intr},
+    io::{Errno, ReadWriteFlags, pread, pwrite, pwritev2, retry_on_intr},
 };
 
 use super::{convert_sync_error, lock};
@@ -49,6 +49,13 @@ impl OpenFile {
     /// Whether the file has `length` bytes at `offset`. On a device, the next file follows its end.
     pub fn contains(&self, offset: u64, length: usize) -> bool {
         offset + length as u64 <= self.get_length()
+    }
+
+    /// Whether the file system has shut down, or has become read-only after an error. Requests of zero
+    /// bytes reach no device, so only that makes ext4 and XFS fail them.
+    pub fn is_shut_down(&self) -> bool {
+        pread(&self.handle, &mut [0; 0], 0) == Err(Errno::IO)
+            || pwrite(&self.handle, &[], 0) == Err(Errno::ROFS)
     }
 
     pub fn read(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {

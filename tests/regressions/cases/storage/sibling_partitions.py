@@ -32,12 +32,25 @@ def mount_partitions(count):
         os.mknod(path, stat.S_IFBLK, os.makedev(*map(int, numbers.split(":"))))
         run_command("mkfs.ext4", "-q", "-b", "4096", "-O", "^fast_commit", path)
         mount_points.append(create_directory())
-        run_command("mount", path, mount_points[-1])
+        run_command("mount", "-o", "errors=remount-ro", path, mount_points[-1])
     return mount_points
 
 
 @register_case()
 def shutdown_of_other_file_system():
+    def shut_down(mount_point):
+        descriptor = os.open(mount_point, os.O_RDONLY)
+        fcntl.ioctl(descriptor, FS_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+
+    check_healthy_partition(shut_down)
+
+
+@register_case()
+def journal_abort_of_other_file_system():
+    check_healthy_partition(lambda it: run_command("mount", "-o", "remount,abort", it))
+
+
+def check_healthy_partition(fail_file_system):
     """Only disk 1 of node1 fails."""
     healthy_directory, failed_directory = mount_partitions(2)
     settings = {"node1.data_directory": str(healthy_directory), "wal_size": "8MiB"}
@@ -50,8 +63,7 @@ def shutdown_of_other_file_system():
         cluster.connect_at_controller(),
         cluster.connect_client("node1", "other"),
     )
-    descriptor = os.open(failed_directory, os.O_RDONLY)
-    fcntl.ioctl(descriptor, FS_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+    fail_file_system(failed_directory)
     deadline = time.monotonic() + 20
     while time.monotonic() < deadline:
         client.write(0, b"x" * (64 * KIB))

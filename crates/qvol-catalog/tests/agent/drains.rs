@@ -1,7 +1,7 @@
 //! Drains of hosts that are down, and drains beside other faults.
 
-use qvol_catalog::*;
-use qvol_core::{Call, VolumeCall};
+use qvol_catalog::{moves::LayoutBuilder, *};
+use qvol_core::{BLOCK_BYTES, Call, VolumeCall};
 
 use crate::{CONVERGENCE_TIME, cluster::*, from_secs};
 
@@ -134,5 +134,29 @@ fn every_node_reports_why_a_drain_is_blocked() {
         let reply = cluster.run_operation(index, Operation::ListIntents);
         let Ok(OperationReply::Intents(intents)) = reply else { panic!("{reply:?}") };
         assert!(intents[0].last_error.is_some(), "host {index}");
+    }
+}
+
+#[test]
+fn replaced_voter_takes_no_space_although_its_host_answered_before_the_deletion() {
+    let mut cluster = Cluster::new(4);
+    let location = cluster.create_volume(0, "disk", &[0, 1, 2]).unwrap();
+    cluster.attach_volume(0, "disk");
+    cluster.write_block(0);
+    cluster.run_for(from_secs(3));
+    let mut early_status = cluster.get_host_status(2);
+    assert_eq!(early_status.replicas[0].allocated_bytes, BLOCK_BYTES);
+    let call = VolumeCall::Move { from: get_node_id(2), to: Some(get_node_id(3)) };
+    cluster.run_call(0, Call::Volume(location, call)).unwrap();
+    cluster.run_for(from_secs(10));
+
+    let final_config = cluster.get_host_status(0).replicas[0].config.clone();
+    for config in [early_status.replicas[0].config.clone(), final_config] {
+        early_status.replicas[0].config = config;
+        let mut builder = LayoutBuilder::default();
+        builder.add_host(&early_status);
+        [0, 1, 3].into_iter().for_each(|index| builder.add_host(&cluster.get_host_status(index)));
+        let disks = builder.build_layout(&cluster.get_catalog(0)).disks;
+        assert_eq!(disks.values().map(|disk| disk.used_bytes).sum::<u64>(), 3 * BLOCK_BYTES);
     }
 }

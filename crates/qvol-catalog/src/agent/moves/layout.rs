@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qvol_core::{
-    CatalogCopy, DiskMode, DiskStatus, HostStatus, ImageId, Member, MemberState, NodeId,
-    REPLICA_COUNT, Slot, VolumeId, VolumeState, VolumeStatus,
+    CatalogCopy, ConfigVersion, DiskMode, DiskStatus, HostStatus, ImageId, Member, MemberState,
+    NodeId, REPLICA_COUNT, ReplicaCondition, ReplicaId, Slot, VolumeId, VolumeState, VolumeStatus,
 };
 
 pub type DiskId = (NodeId, Slot);
@@ -103,7 +103,9 @@ fn get_disk_id(member: &Member) -> DiskId {
 pub struct LayoutBuilder {
     disks: BTreeMap<DiskId, DiskLayout>,
     statuses: BTreeMap<VolumeId, VolumeStatus>,
-    allocated_bytes: BTreeMap<(VolumeId, qvol_core::ReplicaId), u64>,
+    allocated_bytes: BTreeMap<(VolumeId, ReplicaId), u64>,
+    /// The intact replicas of each volume whose disk is known, with their own configs' versions.
+    copies: BTreeMap<VolumeId, Vec<(ReplicaId, DiskId, ConfigVersion)>>,
     importing_volumes: BTreeSet<VolumeId>,
 }
 
@@ -118,6 +120,16 @@ impl LayoutBuilder {
         }
         for replica in &status.replicas {
             self.allocated_bytes.insert((replica.volume, replica.replica), replica.allocated_bytes);
+            if let (Some(config), ReplicaCondition::Intact) = (&replica.config, &replica.condition)
+            {
+                // Only a config has the slot, and that of a replaced voter may omit it already.
+                let member = config.get_members().find(|it| it.replica == replica.replica);
+                let only_slot = status.disks.keys().next().filter(|_| status.disks.len() == 1);
+                let slot = member.map(|it| it.slot).or(only_slot.copied());
+                let copy =
+                    slot.map(|it| (replica.replica, (status.host.get_id(), it), config.version));
+                self.copies.entry(replica.volume).or_default().extend(copy);
+            }
             self.importing_volumes.extend(replica.import.map(|_| replica.volume));
         }
         for volume in &status.volumes {
@@ -139,6 +151,18 @@ impl LayoutBuilder {
                 self.allocated_bytes.get(&(*volume, member.replica)).copied().unwrap_or_default()
             };
             let used_bytes = config.voters.iter().map(get_allocated_bytes).fold(0, u64::max);
+            // The host of a voter that has just been replaced may have answered before its deletion.
+            for (replica, disk_id, version) in self.copies.get(volume).into_iter().flatten() {
+                let mut listed =
+                    config.get_members().chain(config.retained.iter().map(|it| it.member));
+                if *version <= config.version && listed.all(|it| it.replica != *replica) {
+                    let bytes = self.allocated_bytes[&(*volume, *replica)];
+                    let subtract = |disk: &mut DiskLayout| {
+                        disk.used_bytes = disk.used_bytes.saturating_sub(bytes)
+                    };
+                    layout.disks.entry(*disk_id).and_modify(subtract);
+                }
+            }
             let image = config.image.as_ref().map(|it| (it.get_id(), it.content.data_bytes));
             let mut voters = config.voters.clone();
             if let Some(incoming) = config.get_members().find(|it| !config.voters.contains(it)) {

@@ -161,21 +161,21 @@ An independent model-run review read each change.
 | `fio_verifies_its_writes_across_restarts_…` | It looked for a line that fio prints only after a pass of 16 MiB. Its restarts follow each other without a pause, so fio writes only between them. In nine jobs on a busy machine, it wrote 82 to 134 MiB, and no write took over 0.55 s. The failed run kept no latencies, so a stall there is not excluded | It counts the verified reads against the writes, and allows no request 4 s | Stricter on verification and stalls. It needs 64 writes, not about 250. The bound on reads was added at the review's request |
 | `light_guests_are_isolated_while_a_host_fails_and_resyncs` | It required a resync of 4 MiB, and the large writers left 3.7 to 8.9 MB, depending on the schedule | 5 MiB more are written that nobody overwrites. The limits are the same | As strict |
 | The audit's `corrupt_replica` | [Its scan was too slow](bugs/audit-scan-outlasts-its-timeout.md) | Large reads, and a check that the scan finds every injected block | Stricter |
-| A case that misses its fault | It could be skipped for ever | It runs again, and fails after five misses | Stricter. After the review, four cases that need a borrowed gateway were exempted: one missed five times on an otherwise idle VM, for an untraced reason |
+| A case that misses its fault | It could be skipped for ever | It runs again, and fails after five misses | Stricter. Four cases were exempted for a while, which let them test nothing for ever. They now [wait for their fault](shared-thread.md#why-its-cases-missed-their-fault), with the same limit |
 | `audit/upgrade` | It started from a commit that was no release | It starts from 011c162 | Nothing tests the earlier commit any more |
 
 ## Tests that changed with the fixes after 011c162
 
-Two independent model-run reviews read them. The changes that are not listed only add a required option, or are stricter.
+Three independent model-run reviews read them. The changes that are not listed only add a required option, or are stricter.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `last_replica_is_deleted_only_if_…`, `store_keeps_a_tombstone_for_an_absent_host_…` | The store deletes no replica, so the leftover stays | Weaker: neither checks that the operator's delete frees it, and the second no longer checks convergence |
-| `a_running_controller_readmits_a_copy_…` | One or two elections, not one | Weaker, by the fix's stated cost |
+| `last_replica_is_deleted_only_if_…`, `store_keeps_a_tombstone_for_an_absent_host_…` | The store deletes no replica, so the leftover stays | It was weaker. Both now discard the leftover as the operator does, and make their old checks again |
+| `a_running_controller_readmits_a_copy_…` | One or two elections, not one | Weaker, by the fix's stated cost. A loop of elections still fails it |
 | `the_members_succeed_a_frontend_whose_…` | `host remove` is refused, and `cert revoke` cuts the frontend off | It follows the fix |
-| `disk_without_space_refuses_only_…` | It lost an assertion on a flag that the fix redefines | One review calls it weaker, and the other as strict for the new rule |
+| `disk_without_space_refuses_only_…` | It lost an assertion on a flag that the fix redefines | As strict, now that it asserts the flag's new value |
 | `deferred_discards_are_bounded_…` | Longer discards | As strict: the short ones moved to another test |
-| `discard_space_checks.fill_member` | It went on without a full member | Weaker, so it now counts as a missed fault |
-| `retain_replica_with_forgotten_version` | A fixed 10 s replaces the wait for the purge | The setup is slightly weaker |
-| Two limits of 5 s for a returning majority | Raised to 7.5 s for a wait of 6 s | Restored, with a wait of 4 s. Not reviewed |
-| `reconnections.proxy_keeps_old_connection` | Restored. It retries the handshake for 3 s, where the original tried once | Not reviewed |
+| `discard_space_checks.fill_member` | It went on without a full member | It was weaker. If the other two disks filled first, no write reached the third, whose free blocks were inside its data files, where no filler can take them. Those two now get more room until the third is full |
+| `retain_replica_with_forgotten_version` | A fixed 10 s replaces the wait for the purge | Weaker: no range is forgotten beside a retained replica any more, so its two scenarios passed without `mask_unknown_version`. A unit test now covers that |
+| Two limits of 5 s for a returning majority | Raised to 7.5 s for a wait of 6 s | As strict again, with a wait of 4 s. `a_reverted_machine_waits_for_…` follows that wait, from 5 to 3 s |
+| `reconnections.proxy_keeps_old_connection` | Restored. It retries the handshake for 3 s, where the original tried once | Accepted, by reading. QEMU retries too, and one attempt races with the test's own proxy. The variant `silent` shows that retries alone do not pass |

@@ -329,3 +329,37 @@ impl Read {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BlockContent, gateway::controller::replication::tests::start_replication};
+
+    /// The config of an earlier release may have forgotten a revert that the retained replica missed.
+    #[test]
+    fn retained_replica_supplies_no_version_that_every_member_lacks() {
+        let (mut context, replication) = start_replication();
+        let config = replication.get_config().clone();
+        let [member, retained] = [config.voters[0], config.voters[1]];
+        let purpose = Purpose::Repair { suspects: [member; 2], version: 5 };
+        let mut read = Read::new(&mut context, config, 1, 9, Query::Blocks(0..2), purpose);
+        let build_run = |first_block, version, content| BlockRun {
+            first_block,
+            block_count: 1,
+            version,
+            content,
+        };
+        read.add_reply(
+            member,
+            true,
+            [0, 1].map(|it| build_run(it, 5, BlockContent::Corrupt)).into(),
+        );
+        read.retained_asked_at = Some(context.now);
+        let runs =
+            [(0, 5), (1, 7)].map(|(block, version)| build_run(block, version, BlockContent::Zero));
+        read.add_retained_reply(retained, runs.into());
+        let merged = merge_runs(read.replies.iter().map(|reply| &reply.runs[..]), 0..2).runs;
+        let outcomes = Vec::from_iter(merged.iter().map(|run| (run.version, run.is_corrupt())));
+        assert_eq!(outcomes, [(5, false), (5, true)]);
+    }
+}

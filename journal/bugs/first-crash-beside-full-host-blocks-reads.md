@@ -1,15 +1,27 @@
-# Beside a host that has just filled, the first crash of another can block reads
+# Beside a full host, the crash of another blocked reads and deletes
 
-**Open. Found by** an independent model-run test of the fixes in [full-disk-hung-for-good.md](full-disk-hung-for-good.md), which caused it.
+**Found by** an independent model-run test of the fixes in [full-disk-hung-for-good.md](full-disk-hung-for-good.md), which caused it.
 
-**Symptom.** 45 busy volumes fill a disk of 200 MiB, and a second host crashes. With two of three hosts up, some serve no read after 25 s, and cannot be deleted, until space is freed or that host returns.
+**Symptom.** 45 busy volumes fill a disk of 200 MiB, and a second host crashes. With two of three hosts up, some served no read after 25 s, and could not be deleted, until space was freed or that host returned.
 
-**Cause.** A controller serves nothing until its takeover's entries are on a majority, and these stop at a floor on the full disk.
-Each commit that was 25 ms late used up the reserve. Since that was fixed, 3 of 21 runs block 1 to 7 volumes; before, 3 of 3 blocked 12 to 27.
-In those runs, 4 to 11 MB of the reserve of 33 MB were left before the crash, probably because of the writes in flight when the disk filled. A disk that filled slowly kept its reserve, and blocked none in 2 runs.
+**Cause.** A controller served nothing until its takeover's entries were on a majority, and these stop at a floor on the full disk. Without that floor, the disk hangs for good.
+Each commit that was 25 ms late also used up the reserve. Once that was fixed, 3 of 21 runs still blocked 1 to 7 volumes.
 
-**Why the floor stays.** Without it, takeovers leave the write-back no space, and the disk hangs for good.
+**Fix.** Once a recovered entry is late and needs a full member, the controller answers frontends, records clients, and runs the commands of a deletion.
+Its config is committed, so no other entry of an earlier epoch can appear. Reads of the recovered blocks, all writes and all other commands still wait, so nothing overtakes those entries.
+Its leases claim no progress, and another takeover follows after 10 s.
 
-**Untried.** A floor for the entries of running controllers that leaves one entry for each replica's takeover.
+**Check.** With every takeover changed to serve that early, the simulator's 1,500 fixed seeds and 375 with snapshots passed.
 
-**Test.** `failover_beside_full_member.crash_of_one_host` is the expected failure. It is a race, so most runs do not show it.
+**Cost.** If such a controller cannot reach the third host and another node can, writes wait for 10 s, not for the failure timeout.
+
+**Still open.** The volume's writes, and reads of the recovered blocks, wait for space or for the third host. Those entries may have been acknowledged, and have one reachable copy.
+
+| Rejected | Why |
+|---|---|
+| Serving the entries from that copy | A takeover by the two other hosts may drop them, after a read has returned them |
+| Storing only their versions on the full member | The loss of that copy would make the blocks unreadable |
+| A larger reserve | Each takeover takes up to an entry for each writer, and nothing returns it |
+
+**Tests.** `failover_beside_full_member`, and the scenarios `full_disks::*recovered_entr*`. The expected failures are `power_loss.written_blocks`, and
+`overcommitted_disks.takeovers_beside_full_member.reads`, whose block may be one in flight.

@@ -20,6 +20,6 @@ in the second before a killed member counted as unreachable, its writes had used
 **Cost.** If a member is paused or cut off beside a full one, overwrites wait for the failure timeout. With a small WAL, the data files keep up to 768 KiB more for each replica, and a disk with many writers is full earlier. Each is at most 1/8 of the capacity.
 
 **Left.** Once takeovers have used a full member's reserve and 1/128 of its data, a further one that needs that member waits until the third host returns or space is freed.
-With 40 deep writers and a reserve of 32 MiB, that was the third crash. `takeovers_beside_full_member.reads` is its expected failure.
+With 40 deep writers and a reserve of 32 MiB, that was the third crash. It [serves other reads and deletions](first-crash-beside-full-host-blocks-reads.md) meanwhile.
 
 **Tests.** `overcommitted_disks`, and in `qvol-storage` `recovered_entries_leave_the_write_back_its_space` and `each_replica_has_room_for_its_next_overwrite_after_another_program_fills_the_file_system`.

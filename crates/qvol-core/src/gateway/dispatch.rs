@@ -223,7 +223,7 @@ impl Gateway {
         match self.controllers.get_mut(&address.volume) {
             Some(controller) if tenant.is_some() && controller.get_config().tenant != tenant => {}
             Some(controller)
-                if controller.get_epoch() == address.epoch && controller.is_serving() =>
+                if controller.get_epoch() == address.epoch && controller.accepts_requests() =>
             {
                 controller.handle_frontend_message(context, from, address, message);
                 self.dirty_controllers.insert(address.volume);

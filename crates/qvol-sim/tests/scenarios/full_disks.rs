@@ -1,8 +1,12 @@
 //! A full disk refuses only writes that need new space.
 
+use qvol_core::{CommandAction, CommandOutcome};
 use qvol_sim::SECTORS_PER_BLOCK;
 
-use crate::cluster::*;
+use crate::{
+    cluster::*,
+    commands::{delete_volume, run_command},
+};
 
 fn fill_disks(cluster: &mut Cluster, nodes: &[NodeIndex]) {
     for &node in nodes {
@@ -120,6 +124,69 @@ fn new_data_waits_for_a_majority_of_hung_disks_beside_a_full_one() {
         cluster.finish_write(overwrite);
         cluster.finish_write(write);
     });
+}
+
+fn build_engine_options() -> WorldOptions {
+    WorldOptions { storage: StorageKind::Engine, ..build_options() }
+}
+
+/// Only A and B have the acknowledged write of Y, and B does not know its commit. A then fails, and the
+/// full C has no space for it. Returns the values of X and Y.
+fn block_takeover(cluster: &mut Cluster, client: ClientIndex) -> [Value; 2] {
+    let old_value = cluster.write(client, X);
+    fill_disks(cluster, &[C]);
+    let conditions =
+        DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
+    cluster.set_disk_conditions(C, conditions);
+    cluster.intercept(Action::Drop, &[A], ANY, match_request!(Lease(_)));
+    let new_value = cluster.write(client, Y);
+    cluster.cut_power(A);
+    cluster.run_for(from_millis(3000));
+    [old_value, new_value]
+}
+
+#[test]
+fn recovered_entries_without_space_block_only_the_reads_of_their_blocks() {
+    run_scenario_with(build_engine_options(), |cluster| {
+        let client = cluster.attach_writer(A);
+        let [old_value, new_value] = block_takeover(cluster, client);
+        let reader = cluster.connect(D);
+        let read = cluster.start_read(reader, Y);
+        // Outlasts two further takeovers.
+        for _ in 0..25 {
+            assert_eq!(cluster.read(reader, X), old_value);
+            cluster.check_blocked(read, from_millis(1000));
+        }
+        cluster.restore_node(C);
+        cluster.restart(C);
+        assert_eq!(cluster.finish_read(read), new_value);
+    });
+}
+
+#[test]
+fn a_writer_reads_while_its_recovered_entry_has_no_space() {
+    run_scenario_with(build_engine_options(), |cluster| {
+        cluster.set_preferred_controller(F, A);
+        let client = cluster.attach_writer(F);
+        cluster.wait_for_controller(A);
+        let [old_value, _] = block_takeover(cluster, client);
+        let write = cluster.start_write(client, Z);
+        cluster.check_blocked(write, from_millis(1000));
+        assert_eq!(cluster.read(client, X), old_value);
+        cluster.restore_all();
+        cluster.finish_write(write);
+        cluster.restart(C);
+    });
+}
+
+#[test]
+fn a_volume_is_deleted_while_its_recovered_entry_has_no_space() {
+    let cluster = &mut Cluster::new(build_engine_options(), 16 * 4096);
+    let client = cluster.attach_writer(A);
+    block_takeover(cluster, client);
+    assert_eq!(run_command(cluster, D, CommandAction::FenceWriter), CommandOutcome::Done);
+    delete_volume(cluster, D);
+    cluster.run_until(TIMEOUT, |world| world.list_replicas(VOLUME, C).is_empty());
 }
 
 #[test]

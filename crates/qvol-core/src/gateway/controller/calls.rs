@@ -11,8 +11,8 @@ use super::{
     writer_role::WriterRole,
 };
 use crate::{
-    CallError, CallResult, IoError, IoReply, Message, NodeId, Reply, VolumeCall, VolumeStatus,
-    context::Context,
+    CallError, CallResult, Command, CommandAction, IoError, IoReply, Message, NodeId, Reply,
+    VolumeCall, VolumeStatus, context::Context,
 };
 
 const MAX_CALL_COUNT: usize = 64;
@@ -95,7 +95,8 @@ impl Calls {
                 return false;
             }
             let can_run = target.replication.get_group().is_settled()
-                && target.replication.has_progress(context)
+                && target.replication.is_responding(context)
+                && (target.replication.is_serving() || !pending.needs_recovered_entries())
                 && confirmations.is_confirmed(pending.round);
             let Some(result) = can_run.then(|| pending.advance(context, target)).flatten() else {
                 return true;
@@ -107,6 +108,16 @@ impl Calls {
 }
 
 impl PendingCall {
+    /// The steps of a deletion do not, since it may free the space for which those entries wait.
+    fn needs_recovered_entries(&self) -> bool {
+        use CommandAction::{Cancel, Delete, FenceWriter};
+        !matches!(
+            self.call,
+            VolumeCall::GetStatus
+                | VolumeCall::Command(Command { action: Delete(_) | FenceWriter | Cancel, .. })
+        )
+    }
+
     /// Returns the result once there is one. The config is settled.
     fn advance(
         &mut self,

@@ -118,7 +118,7 @@ impl Health {
         Some(VolumeStatus {
             state,
             state_age: context.get_elapsed(changed_at).max(absence),
-            commit_index: replication.get_log().get_commit_index(),
+            commit_index: replication.get_acknowledged_index(),
             members,
             frontends: sessions.list_frontends(),
             connected_clients: sessions.list_connected_clients(),

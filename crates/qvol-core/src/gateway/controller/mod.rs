@@ -102,7 +102,7 @@ impl Controller {
 
     pub fn get_location(&self, context: &Context) -> Option<Location> {
         let config = self.replication.get_group().get_committed_config()?.clone();
-        let has_controller = self.replication.has_progress(context);
+        let has_controller = self.replication.is_responding(context);
         Some(Location { config, is_committed: true, has_controller })
     }
 
@@ -128,14 +128,19 @@ impl Controller {
         self.replication.is_serving()
     }
 
+    /// See [`Replication::accepts_requests`].
+    pub fn accepts_requests(&self) -> bool {
+        self.replication.accepts_requests()
+    }
+
     /// Whether the lease rounds are the only ticks that the controller needs.
     pub fn is_idle(&self) -> bool {
         self.get_followers().iter().all(Follower::is_idle) && !self.is_busy()
     }
 
-    /// Whether a write is queued or uncommitted.
+    /// Whether a write that this controller has accepted is queued or uncommitted.
     fn is_writing(&self) -> bool {
-        !self.replication.get_log().is_empty()
+        self.replication.has_own_entries()
             || self.writes.has_queued()
             || self
                 .get_config()
@@ -146,6 +151,7 @@ impl Controller {
 
     fn is_busy(&self) -> bool {
         self.is_writing()
+            || !self.replication.get_log().is_empty()
             || self.reads.get_count() > 0
             || self.confirmations.is_pending()
             || !self.replication.get_group().is_settled()
@@ -575,7 +581,7 @@ impl Controller {
 
     /// Commits the proposed config, and then the entries, that a quorum has stored.
     fn advance_commit(&mut self, context: &mut Context) {
-        let was_serving = self.is_serving();
+        let (was_serving, was_accepting) = (self.is_serving(), self.accepts_requests());
         self.commit_config(context);
         let finish_write = |number| self.writes.finish_write(number, Ok(IoReply::Written));
         if self.replication.commit_entries(context, finish_write) {
@@ -585,9 +591,13 @@ impl Controller {
         if !was_serving && self.is_serving() {
             context.counters.takeovers += 1;
             self.replication.send_leases(context);
-            if let Some(location) = self.get_location(context) {
-                self.sessions.announce_location(context, self.replication.get_group(), &location);
-            }
+            self.reads.start_postponed_reads(context, &self.replication);
+        }
+        self.replication.detect_space_wait(context);
+        if (was_serving, was_accepting) != (self.is_serving(), self.accepts_requests())
+            && let Some(location) = self.get_location(context)
+        {
+            self.sessions.announce_location(context, self.replication.get_group(), &location);
         }
     }
 

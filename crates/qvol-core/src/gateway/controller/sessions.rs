@@ -215,11 +215,11 @@ impl Sessions {
     pub fn send_status(&mut self, context: &mut Context, replication: &Replication, id: SessionId) {
         let group = replication.get_group();
         let Some(config) =
-            group.get_committed_config().filter(|_| replication.has_progress(context))
+            group.get_committed_config().filter(|_| replication.is_responding(context))
         else {
             return;
         };
-        let is_invitation = self.should_invite(context, group, id);
+        let is_invitation = replication.is_serving() && self.should_invite(context, group, id);
         if is_invitation {
             self.invited_at = Some(context.now);
         }

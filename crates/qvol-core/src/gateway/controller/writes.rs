@@ -325,7 +325,7 @@ impl Writes {
         check_invariant!(
             context,
             replication.get_config().volume,
-            entry_count == 0,
+            !replication.has_own_entries(),
             "the writer changed with {entry_count} entries uncommitted"
         );
         reads.cancel_patches(&(0..u64::MAX), |_, _| {});

@@ -33,6 +33,8 @@ use crate::{
 
 /// The longest that an entry waits for a quorum before skipped members get it too.
 const MAX_COMMIT_DELAY: Duration = from_millis(25);
+/// How long recovered entries wait for a full member. A successor would wait too, unless it reaches another.
+const FULL_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A member that works off older entries than this beside a prompt quorum is skipped.
 const MAX_LAG: Duration = from_millis(500);
 /// A device is slow if it takes this much more than four times as long as the quorum's. A saturated
@@ -57,8 +59,10 @@ pub(super) struct ConfigCommit {
 pub(super) struct Replication {
     group: Group,
     log: Log,
-    /// The last index of earlier epochs. Nothing is served until it is committed.
+    /// The last index of earlier epochs. No write gets an index until it is committed.
     cut: LogIndex,
+    /// A recovered entry has been late, and needed a full member.
+    has_waited_for_space: bool,
     deferral: Deferral,
     bottleneck: BottleneckDetector,
     /// When a quorum last had the first uncommitted entry, durable or waiting for its turn.
@@ -83,6 +87,7 @@ impl Replication {
             group: Group::new(config, commit_index, context.now),
             log: Log::new(commit_index, context.now),
             cut: commit_index + recovered.len() as u64,
+            has_waited_for_space: false,
             deferral: Deferral::default(),
             bottleneck: BottleneckDetector::default(),
             queued_at: Duration::ZERO,
@@ -123,6 +128,40 @@ impl Replication {
         self.group.get_committed_config().is_some() && self.log.get_commit_index() >= self.cut
     }
 
+    /// Whether frontends are answered. Recovered entries may wait for space indefinitely, so the
+    /// reads of other blocks, and the deletion, do not wait for them.
+    pub fn accepts_requests(&self) -> bool {
+        self.is_serving() || self.has_waited_for_space
+    }
+
+    /// As [`Self::has_progress`], even if the recovered entries wait for space.
+    pub fn is_responding(&self, context: &Context) -> bool {
+        self.accepts_requests() && self.is_committing(context)
+    }
+
+    /// Notices that the recovered entries wait for a full member.
+    pub fn detect_space_wait(&mut self, context: &Context) {
+        self.has_waited_for_space |= !self.is_serving()
+            && self.group.get_committed_config().is_some()
+            && self.log.get_commit_delay(context) >= MAX_COMMIT_DELAY
+            && self.group.is_space_short(context);
+    }
+
+    /// Whether an uncommitted recovered entry, which may have been acknowledged, changes `blocks`.
+    pub fn has_recovered_write_to(&self, blocks: &Range<u64>) -> bool {
+        !self.is_serving() && self.log.has_write_to(blocks)
+    }
+
+    /// Whether an entry of this epoch is uncommitted. No read or write overtakes a recovered one.
+    pub fn has_own_entries(&self) -> bool {
+        self.is_serving() && !self.log.is_empty()
+    }
+
+    /// Returns the highest index that may have been acknowledged.
+    pub fn get_acknowledged_index(&self) -> LogIndex {
+        self.log.get_commit_index().max(self.cut)
+    }
+
     /// Progress, not mere connectivity, keeps candidates away: a quorum answers, and it commits.
     pub fn has_progress(&self, context: &Context) -> bool {
         self.is_serving() && self.is_committing(context)
@@ -130,8 +169,11 @@ impl Replication {
 
     fn is_committing(&self, context: &Context) -> bool {
         // A successor's entries would wait in the same queues.
-        let delay = (self.log.get_commit_delay(context).min(context.get_elapsed(self.queued_at)))
-            .max(self.group.get_config_delay(context));
+        let mut delay = self.log.get_commit_delay(context).min(context.get_elapsed(self.queued_at));
+        if !self.is_serving() && self.group.is_space_short(context) {
+            delay = delay.saturating_sub(FULL_MEMBER_TIMEOUT);
+        }
+        let delay = delay.max(self.group.get_config_delay(context));
         self.group.get_committed_config().is_some()
             && !context.incidents.is_stopped(self.get_config().volume)
             && self.group.has_quorum(|follower| follower.is_reachable(context))
@@ -492,14 +534,14 @@ impl Replication {
     /// Commits the proposed config if a quorum has stored it, and tells the members that it omits.
     ///
     /// A change of the writer waits for the old one's entries, which would otherwise land after the
-    /// new one has read their blocks. A successor commits them before it serves.
+    /// new one has read their blocks. A successor commits them before it serves those blocks.
     pub fn commit_config(&mut self, context: &mut Context) -> Option<ConfigCommit> {
         if self.group.is_settled() {
             return None;
         }
         let (config, has_new_grant) = (self.get_config().clone(), self.group.is_grant_changing());
         if !self.group.has_quorum(|follower| follower.get_config_version() >= config.version)
-            || (has_new_grant && !self.log.is_empty())
+            || (has_new_grant && self.has_own_entries())
         {
             return None;
         }

@@ -11,6 +11,12 @@ With 1,000 creates on one core, three of five runs had refusals before, and none
 
 **Cost.** The first refusal after a host's death takes up to 3 s.
 
-**Open.** The answers are still slow, so a batch took over 30 s from 2,000 or 4,000 replicas a host on two busy cores. Proposed: build only one page.
+**Second fix.** From 2,000 or 4,000 replicas a host on two busy cores, a batch still took over 30 s. Each new replica scanned all others, and [each failed attempt started another survey](../bulk-creates.md#dense-hosts).
+A host whose call timed out also had the rest of the batch refused. One that has answered during the batch may now be silent for 15 s, which is how long a refusal then takes.
 
-**Tests.** `create_waits_for_hosts_that_answer_its_survey_late` in `qvol-catalog`. `dense_hosts.creates_on_healthy_hosts` is an expected failure for the duration.
+| Seconds for batches of 1,000, on two cores of a busy machine | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Before | 2.3 | 4.9 | 10.5 | 91, failed | Refused | Refused |
+| With indexed replicas, and these changes | 1.1 | 1.4 | 2.2 | 4.1 | 2.5 | 3.2 |
+
+**Tests.** `create_waits_for_hosts_that_answer_its_survey_late` and `batch_outlasts_a_host_that_is_too_slow_for_some_seconds` in `qvol-catalog`, and `dense_hosts.creates_on_healthy_hosts`.

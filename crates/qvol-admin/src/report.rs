@@ -4,7 +4,7 @@ use qvol_core::{MarkerState, MemberState, VolumeState};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// The most names in one [`CreateRequest`].
+/// Every node takes this many names in one [`CreateRequest`]. That of a large cluster takes more.
 pub const MAX_CREATE_BATCH: usize = 1024;
 
 /// The cluster as one node sees it, from the answers of all hosts.
@@ -468,7 +468,7 @@ pub struct OperationSample {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateRequest {
-    /// At most 1,024.
+    /// At most the header `qvol-max-create-batch` of `GET /v1/node`, which is at least 1,024.
     pub names: Vec<String>,
     /// Each name is a prefix, which may repeat, and the outcome has the whole name. Needs no store.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

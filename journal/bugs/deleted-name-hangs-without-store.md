@@ -6,7 +6,9 @@
 
 **Cause.** `gateway/gossip.rs` stops pulling the catalog at four peers, and never passes on an empty one. The frontend so keeps a listing whose tombstones are gone, and only the store's answer can refute it.
 
-**Open.** No fix was tried. Proposed: let a frontend always pull, and allow empty pages.
+**Fix.** Without the store, a frontend whose listing all its hosts deny asks every host, as for a name that it does not know, and refuses the name once all have denied it.
+While one is silent the handshake still waits, because the volume may have moved there. Pulling the catalog more often was not tried: with the store down, the hosts' copies can be as old.
 
-**Test.** None, because it takes 150 s. To show it, run `qvol dev up --nodes 6 --store etcd`, and write through one `qvol attach` to volumes on all six hosts. Delete another volume, then create and delete 2,800 more on its hosts.
-75 s after the delete, run `qvol dev store kill`, and open the deleted name through that frontend.
+**Cost.** A guest whose volume has lost all its replicas is refused by such a frontend, where it used to wait.
+
+**Test.** `a_frontend_refuses_a_listed_name_without_the_store_once_all_hosts_deny_it`, in the simulator. The original case on real processes takes 150 s, and was not rerun.

@@ -3,7 +3,7 @@
 Found by independent model-run tests of the catalog and of suspected bugs.
 
 `qvol attach` can list a volume for longer than any host keeps its tombstone. That candidate never had a majority, so the handshake waited for ever.
-A candidate that the store and all its hosts deny now counts as none. While the store is down, such a handshake still waits.
+A candidate that the store and all its hosts deny now counts as none. The wait while the store is down is [another bug](deleted-name-hangs-without-store.md).
 
 A frontend that restarted while all hosts were down refused each handshake after 30 s, so QEMU's delay grew to 16 s. A handshake with an id now waits while no other host answers.
 

@@ -67,6 +67,8 @@ struct NameLookup {
     /// When each host was first and last asked.
     asked: BTreeMap<NodeId, (Duration, Duration)>,
     answered: BTreeSet<NodeId>,
+    /// The volumes of which a host in `answered` has a replica or the controller.
+    held_volumes: BTreeSet<VolumeId>,
     /// Hosts whose link has failed since they were asked.
     unreachable: BTreeSet<NodeId>,
     /// When the store was first and last asked.
@@ -92,6 +94,14 @@ impl NameLookup {
     fn is_denied_by_store(&self, volume: VolumeId) -> bool {
         self.get_store_answer_time().is_some()
             && self.get_stored_location().is_none_or(|location| location.volume != volume)
+    }
+
+    /// Whether nothing but the word of its hosts can confirm the listing of `volume`. A standalone frontend
+    /// has its listings from other caches, and may keep one for ever.
+    fn is_listing_doubtful(&self, context: &Context, volume: VolumeId) -> bool {
+        self.is_denied_by_store(volume)
+            || (context.directory.get_own_host().is_none()
+                && matches!(self.stored, Some((StoredName::Unknown, _))))
     }
 
     /// Whether a host that was asked may still name a second volume.
@@ -178,6 +188,7 @@ impl Resolution {
 
     pub fn record_answer(&mut self, from: NodeId, answer: &NameAnswer) {
         self.lookup.answered.insert(from);
+        self.lookup.held_volumes.extend(answer.locations.iter().map(|it| it.config.volume));
         self.max_host_count = self.max_host_count.max(answer.host_count);
         answer.locations.iter().for_each(|location| self.add_hint((&*location.config).into()));
     }
@@ -215,9 +226,11 @@ impl Resolution {
             }
             Err(OpenError::DeletedVolume)
         } else if candidates.is_empty() || self.are_all_denied(context, &candidates) {
-            Err(self.advance_without_candidates(context, budget, graph)?)
+            // A listed volume may have moved to hosts that are down.
+            let may_time_out = candidates.keys().all(|it| self.lookup.is_denied_by_store(*it));
+            Err(self.advance_without_candidates(context, budget, graph, may_time_out)?)
         } else {
-            self.choose_candidate(context, &candidates, checks, graph)?
+            self.choose_candidate(context, &candidates, budget, checks, graph)?
         };
         context.searches.cancel_target(self.get_search_target());
         Some(result)
@@ -237,7 +250,7 @@ impl Resolution {
         self.lookup.is_awaiting_host(context.now)
     }
 
-    /// Whether the store and all their own hosts lack the `candidates`. A cached listing can outlast the
+    /// Whether the `candidates` are doubtful, and all their own hosts lack them. A cached listing can outlast the
     /// tombstones of its volume.
     fn are_all_denied(
         &self,
@@ -245,7 +258,7 @@ impl Resolution {
         candidates: &BTreeMap<VolumeId, BTreeSet<NodeId>>,
     ) -> bool {
         candidates.iter().all(|(volume, nodes)| {
-            self.lookup.is_denied_by_store(*volume)
+            self.lookup.is_listing_doubtful(context, *volume)
                 && !self.found.contains_key(volume)
                 && nodes.is_subset(&self.lookup.answered)
                 && context
@@ -297,6 +310,7 @@ impl Resolution {
         &mut self,
         context: &mut Context,
         candidates: &BTreeMap<VolumeId, BTreeSet<NodeId>>,
+        budget: &mut QueryBudget,
         checks: &mut NameChecks,
         graph: &BroadcastGraph,
     ) -> Option<ResolutionResult> {
@@ -325,7 +339,7 @@ impl Resolution {
                 self.ask_store(context);
             }
         }
-        if self.selector.id.is_none_or(|volume| self.lookup.is_denied_by_store(volume)) {
+        if self.selector.id.is_none_or(|volume| self.lookup.is_listing_doubtful(context, volume)) {
             candidates.values().flatten().for_each(|node| _ = self.ask_host(context, *node));
         }
         let is_overdue = serving.is_empty() && now >= self.started_at + HINT_TIMEOUT;
@@ -374,6 +388,12 @@ impl Resolution {
             let (name, volumes) = (&self.selector.name, Vec::from_iter(candidates.keys()));
             tracing::error!(name, ?volumes, "refusing a name that several volumes have");
             return Some(Err(OpenError::AmbiguousName));
+        } else if serving.len() == 1
+            && self.rivals.values().any(|is_cached| *is_cached)
+            && self.lookup.get_store_answer_time().is_none()
+            && !self.lookup.is_awaiting_store(now)
+        {
+            self.ask_all_hosts(context, budget);
         }
         for &volume in candidates.keys() {
             match serving.iter().any(|config| config.volume == volume) {
@@ -459,8 +479,11 @@ impl Resolution {
         candidates.any(|&other| {
             let source =
                 context.routes.get(other).and_then(|it| it.config.as_ref()?.recovered_from);
-            // The store supersedes a cached listing, as that host's next sync will. Nothing supersedes a replica.
-            let is_superseded = stored_owner == Some(config.volume)
+            // The store supersedes a cached listing, as that host's next sync will, and so does the word of
+            // all hosts that the volume is gone. Nothing supersedes a replica.
+            let is_gone =
+                self.have_all_answered(context) && !self.lookup.held_volumes.contains(&other);
+            let is_superseded = (stored_owner == Some(config.volume) || is_gone)
                 && self
                     .found
                     .get(&other)
@@ -479,6 +502,7 @@ impl Resolution {
         context: &mut Context,
         budget: &mut QueryBudget,
         graph: &BroadcastGraph,
+        may_time_out: bool,
     ) -> Option<OpenError> {
         let now = context.now;
         self.ask_store(context);
@@ -497,14 +521,11 @@ impl Resolution {
             true => now >= self.hinted_at + search_time,
             false => has_store_failed || self.lookup.stored.is_some(),
         };
-        if is_query_due && budget.spent_until <= now + MAX_QUERY_BURST {
-            let sent_count = hosts.keys().filter(|node| self.ask_host(context, **node)).count();
-            budget.spent_until = budget.spent_until.max(now) + QUERY_COST * sent_count as u32;
+        if is_query_due {
+            self.ask_all_hosts(context, budget);
         }
-        // A new or wiped host knows only a few hosts, or just itself, until a catalog has arrived.
-        let answered = &self.lookup.answered;
-        let have_all_answered = hosts.keys().all(|node| answered.contains(node))
-            && hosts.len() >= self.max_host_count.max(REPLICA_COUNT);
+        let (answered, have_all_answered) =
+            (&self.lookup.answered, self.have_all_answered(context));
         // Without a candidate, a record in the store is of a deleted volume, or of another id.
         let store_answer_time = self.lookup.get_store_answer_time();
         let has_store_denied =
@@ -520,12 +541,27 @@ impl Resolution {
         if self.selector.id.is_some() && answered.iter().all(|node| *node == context.id) {
             self.hinted_at = now;
         }
-        (now >= self.hinted_at + LOOKUP_TIMEOUT).then(|| {
+        (may_time_out && now >= self.hinted_at + LOOKUP_TIMEOUT).then(|| {
             let (name, answer_count, host_count) =
                 (&self.selector.name, answered.len(), hosts.len());
             tracing::warn!(name, answer_count, host_count, "cannot determine if a volume exists");
             OpenError::Undetermined
         })
+    }
+
+    fn ask_all_hosts(&mut self, context: &mut Context, budget: &mut QueryBudget) {
+        let (now, hosts) = (context.now, context.directory.get_catalog().hosts.clone());
+        if budget.spent_until <= now + MAX_QUERY_BURST {
+            let sent_count = hosts.keys().filter(|node| self.ask_host(context, **node)).count();
+            budget.spent_until = budget.spent_until.max(now) + QUERY_COST * sent_count as u32;
+        }
+    }
+
+    fn have_all_answered(&self, context: &Context) -> bool {
+        // A new or wiped host knows only a few hosts, or just itself, until a catalog has arrived.
+        let hosts = &context.directory.get_catalog().hosts;
+        hosts.keys().all(|node| self.lookup.answered.contains(node))
+            && hosts.len() >= self.max_host_count.max(REPLICA_COUNT)
     }
 
     /// Asks `node` until it has answered. Returns whether this call sent a message.

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use qvol_core::{
-    Call, CallError, CommandAction, DeleteCondition, HostCall, Message, ReplicaAction,
-    ReplicaCommand, Reply, VolumeId,
+    Call, CallError, CatalogCopy, CommandAction, DeleteCondition, HostCall, Message, ReplicaAction,
+    ReplicaCommand, Reply, VolumeConfig, VolumeId, VolumeLocation,
 };
 
 use crate::cluster::*;
@@ -229,6 +229,49 @@ fn a_name_check_waits_for_no_host_whose_link_has_failed_and_asks_it_again_once_i
     [5, 6].into_iter().for_each(|node| cluster.crash(node));
     cluster.intercept(Action::Drop, &[7], &[D], |it| !matches!(it, Message::NamesChecked(_)));
     assert!(matches!(resolve_name(&mut cluster, D, &name), Err(CallError::Refused(_))));
+}
+
+/// Makes the cached catalog of `node` list a volume on A, B and C that no host has or remembers.
+fn list_forgotten_volume(cluster: &mut Cluster, node: usize, name: &str, created_unix_time: u64) {
+    let nodes = [A, B, C].map(|host| cluster.get_node_id(host)).into();
+    let location = VolumeLocation { created_unix_time, ..VolumeLocation::new(VolumeId(7), nodes) };
+    let volumes = [(name.to_owned(), location)].into_iter().collect();
+    cluster.intercept(Action::Drop, ANY, &[node], |it| matches!(it, Message::Catalog(_)));
+    let call =
+        cluster.start_call(node, Call::SetCatalog(CatalogCopy { volumes, ..<_>::default() }));
+    cluster.wait_for_call(call).unwrap();
+}
+
+#[test]
+fn an_outdated_listing_blocks_a_name_only_if_it_is_newer_or_a_host_is_down() {
+    for host_count in [8, 200] {
+        let mut cluster = Cluster::new(WorldOptions { host_count, ..build_options() }, 16 * 4096);
+        cluster.wait_for_controller(A);
+        let VolumeConfig { name, volume, .. } = VolumeConfig::clone(cluster.get_config(VOLUME));
+        let is_refused = |result| matches!(result, Err(CallError::Refused(_)));
+        list_forgotten_volume(&mut cluster, 6, &name, u64::MAX);
+        assert!(is_refused(resolve_name(&mut cluster, D, &name)));
+        list_forgotten_volume(&mut cluster, 6, &name, 0);
+        assert_eq!(resolve_name(&mut cluster, E, &name), Ok(volume));
+        cluster.crash(7);
+        assert!(is_refused(resolve_name(&mut cluster, E, &name)));
+    }
+}
+
+#[test]
+fn a_frontend_refuses_a_listed_name_without_the_store_once_all_hosts_deny_it() {
+    let mut cluster = Cluster::new(build_options(), 16 * 4096);
+    cluster.run_for(from_millis(3000));
+    list_forgotten_volume(&mut cluster, F, "deleted", 0);
+    cluster.crash(E);
+    let lookup = cluster.start_call(F, Call::FindVolume("deleted".into()));
+    assert_eq!(cluster.wait_for_call(lookup), Err(CallError::Timeout));
+    cluster.start_node(E);
+    for id in [None, Some(VolumeId(7))] {
+        let selector = qvol_core::VolumeSelector { name: "deleted".into(), id };
+        let lookup = cluster.start_call(F, Call::FindVolume(selector));
+        assert_eq!(cluster.wait_for_call(lookup), Err(CallError::NotFound));
+    }
 }
 
 #[test]

@@ -295,7 +295,15 @@ async fn get_metrics(
         tokio::join!(cluster.get_host_status(cluster.node.get_node_id()), cluster.get_catalog());
     let catalog = catalog.unwrap_or_default();
     let volumes_without_voters = match &host {
-        Some(host) => voter_watch::list_volumes_without_voters(cluster, &catalog, host).await,
+        Some(host) => {
+            voter_watch::list_volumes_without_voters(
+                cluster,
+                &service.watched_volumes,
+                &catalog,
+                host,
+            )
+            .await
+        }
         None => Vec::new(),
     };
     let scrape = metrics::Scrape {

@@ -51,6 +51,7 @@ pub async fn serve(options: ServerOptions) -> io::Result<()> {
         credentials: options.credentials.clone(),
         seeds: options.seeds,
         latency: LatencyHistory::default(),
+        watched_volumes: Default::default(),
         spreading_images: Default::default(),
         held_origins: Default::default(),
         quota_locks: Default::default(),

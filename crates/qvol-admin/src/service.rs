@@ -15,6 +15,7 @@ pub struct Service {
     pub credentials: Credentials,
     pub seeds: Vec<crate::Seed>,
     pub latency: LatencyHistory,
+    pub watched_volumes: crate::voter_watch::WatchedVolumes,
     /// For callers with a certificate, and for those without.
     pub status_caches: [SurveyCache<crate::StatusReport>; 2],
     pub volume_cache: SurveyCache<Vec<crate::volume_lookup::VolumeSummary>>,

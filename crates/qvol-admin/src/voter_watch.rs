@@ -5,13 +5,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::{Mutex, PoisonError},
     time::Duration,
 };
 
 use futures_util::future::join_all;
 use qvol_core::{
     Call, CallError, CatalogCopy, HostCall, HostStatus, NodeId, ReplicaCondition, ReplicaStatus,
-    Reply, VolumeCall, VolumeLocation,
+    Reply, VolumeCall, VolumeLocation, VolumeTable,
 };
 
 use crate::cluster::Cluster;
@@ -21,9 +22,36 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// How many hosts are probed at once, in each round. A round with a silent host takes [`CALL_TIMEOUT`].
 const ROUND_SIZES: [usize; 3] = [1, 16, usize::MAX];
 
+/// The last result of [`WatchedVolumes::select_volumes`], because that visits every volume of the cluster.
+#[derive(Default)]
+pub struct WatchedVolumes(Mutex<Selection>);
+
+#[derive(Default)]
+struct Selection {
+    listed: VolumeTable,
+    nodes: BTreeSet<NodeId>,
+    selected: VolumeTable,
+}
+
+impl WatchedVolumes {
+    /// Returns those of `listed` that have a member on one of `nodes`.
+    fn select_volumes(&self, listed: &VolumeTable, nodes: BTreeSet<NodeId>) -> VolumeTable {
+        let mut last = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if !last.listed.ptr_eq(listed) || last.nodes != nodes {
+            let selected = (listed.iter())
+                .filter(|(_, location)| location.nodes.iter().any(|node| nodes.contains(node)))
+                .map(|(name, location)| (name.clone(), location.clone()))
+                .collect();
+            *last = Selection { listed: listed.clone(), nodes, selected };
+        }
+        last.selected.clone()
+    }
+}
+
 /// `own_status` is this node's.
 pub async fn list_volumes_without_voters(
     cluster: &Cluster,
+    watched: &WatchedVolumes,
     catalog: &CatalogCopy,
     own_status: &HostStatus,
 ) -> Vec<String> {
@@ -33,16 +61,12 @@ pub async fn list_volumes_without_voters(
         return Vec::new();
     };
     watched_nodes.insert(own_node);
+    let listed = watched.select_volumes(&catalog.volumes, watched_nodes);
     let own_configs = own_status.replicas.iter().filter_map(|replica| replica.config.as_deref());
-    let mut volumes =
-        BTreeMap::from_iter(own_configs.map(|it| (&it.name, VolumeLocation::from(it))));
     // The listed volume has the name, and any other is a leftover.
-    for (name, location) in catalog.volumes.iter() {
-        match location.nodes.iter().any(|node| watched_nodes.contains(node)) {
-            true => volumes.insert(name, location.clone()),
-            false => volumes.remove(name),
-        };
-    }
+    let unlisted = own_configs.filter(|config| !catalog.volumes.contains_key(&config.name));
+    let mut volumes = BTreeMap::from_iter(unlisted.map(|it| (&it.name, VolumeLocation::from(it))));
+    volumes.extend(listed.iter().map(|(name, location)| (name, location.clone())));
     let voting = own_status.list_running_replicas().filter(|replica| can_vote(replica, own_node));
     let voting = BTreeSet::from_iter(voting.map(|replica| replica.volume));
     volumes.retain(|name, VolumeLocation { volume, .. }| {

@@ -49,6 +49,10 @@ impl PathMonitor {
         self.backlog.is_some() || self.is_echo_pending
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.backlog.is_some()
+    }
+
     /// Returns when the echo that is unanswered was sent.
     pub fn get_pending_echo_time(&self) -> Option<Instant> {
         self.echo_sent_at.filter(|_| self.is_echo_pending)

@@ -393,7 +393,8 @@ impl PathSelector {
             self.next_slow_trial_at = now + PROBE_INTERVAL;
         }
         let (current_relay, suspicion) = (path.route.relay, path.suspicion.as_ref());
-        let mut relays = list_relays().hosts;
+        let RelayCandidates { hosts: mut relays, linked_count } = list_relays();
+        self.link_count = linked_count as u32;
         relays.retain(|relay| *relay != peer && *relay != self.id);
         // If so many helpers are silent, this machine has most likely paused, and no relay can help.
         if cause != TrialCause::Evidence

@@ -131,11 +131,10 @@ impl Connection {
         now: Instant,
     ) -> Option<(Symptom, Instant)> {
         let is_opening = self.state == ConnectionState::Opening;
-        if activity == Activity::None && !is_opening && !self.monitor.is_waiting() {
-            return None;
-        }
-        let info = read_tcp_info(self.stream.get_socket()).ok()?;
-        if let Some(since) = self.monitor.record_tcp_info(&info, now)
+        // Without a write or unacknowledged data the kernel has no news, however long the peer takes.
+        if (activity != Activity::None || self.monitor.has_backlog())
+            && let Ok(info) = read_tcp_info(self.stream.get_socket())
+            && let Some(since) = self.monitor.record_tcp_info(&info, now)
             && now >= since + PRECHECK_DELAY
         {
             return Some((Symptom::Stalled, since));

@@ -6,7 +6,8 @@
 //! of a connection can exceed that share. So the last part of the budget is a *reserve*, which admits
 //! one large request at a time, and only of a volume that has just answered. Slow volumes take turns
 //! among themselves, so an outage strands at most two there. If slow requests use it up all the same, an *oversized* one that has
-//! stalled loses its connection.
+//! stalled loses its connection. Small requests enter the reserve concurrently, but also only if their
+//! volume answers.
 
 use std::{
     cell::{Cell, RefCell},
@@ -88,6 +89,9 @@ pub struct Account {
     is_write_next: bool,
     overtaking_bytes: usize,
     is_overtaking_write: bool,
+    /// The volume has answered in this second, and since the budget became short. An earlier answer
+    /// would also admit all volumes of an outage that has just begun.
+    has_answered: bool,
 }
 
 impl Account {
@@ -102,6 +106,7 @@ impl Account {
             is_write_next: false,
             overtaking_bytes: 0,
             is_overtaking_write: false,
+            has_answered: false,
         }
     }
 
@@ -137,13 +142,16 @@ impl Account {
         HOST_LIMIT_BYTES.saturating_sub(self.host.bytes.get())
     }
 
+    fn is_short(&self, bytes: usize) -> bool {
+        self.get_free_bytes() < RESERVE_BYTES + bytes
+    }
+
     /// Whether `bytes` more are within the volume's share.
     pub fn has_share(&self, bytes: usize) -> bool {
         // The square makes `n` stuck volumes leave about 16/n of the limit, and not (15/16)^n.
         let share = self.get_free_bytes().pow(2) / HOST_LIMIT_BYTES / SHARE_DIVISOR;
-        let is_short = self.get_free_bytes() < RESERVE_BYTES + bytes;
         self.volume.bytes.get() + bytes
-            <= if is_short { share.min(4 * MAX_LIGHT_BYTES) } else { share }
+            <= if self.is_short(bytes) { share.min(4 * MAX_LIGHT_BYTES) } else { share }
     }
 
     pub fn can_admit(&self, bytes: usize) -> bool {
@@ -159,7 +167,21 @@ impl Account {
     }
 
     pub fn needs_reserve(&self, bytes: usize) -> bool {
-        bytes > MAX_LIGHT_BYTES && self.get_free_bytes() < RESERVE_BYTES + bytes
+        bytes > MAX_LIGHT_BYTES && self.is_short(bytes)
+    }
+
+    /// Whether the volume must answer a query before a request of `bytes` takes memory.
+    pub fn needs_liveness_check(&self, bytes: usize) -> bool {
+        bytes > MAX_REGULAR_REQUEST_BYTES
+            || (self.is_short(bytes) && (bytes > MAX_LIGHT_BYTES || !self.has_answered))
+    }
+
+    pub fn record_answer(&mut self) {
+        self.has_answered = self.is_short(MAX_LIGHT_BYTES);
+    }
+
+    pub fn expire_answer(&mut self) {
+        self.has_answered = false;
     }
 
     /// Call this before the admission of each request.
@@ -286,6 +308,21 @@ mod tests {
         assert!(Account::new(host.clone(), <_>::default()).can_admit(LARGEST_REQUEST_BYTES));
         drop(stuck);
         assert_eq!(host.get_bytes(), 0);
+    }
+
+    #[test]
+    fn small_requests_enter_the_reserve_only_after_an_answer_during_the_shortage() {
+        let host = Rc::<HostUsage>::default();
+        let [mut filler, mut account] =
+            [(); 2].map(|()| Account::new(host.clone(), <_>::default()));
+        account.record_answer();
+        assert!(!account.needs_liveness_check(4096));
+        filler.set_held_bytes(HOST_LIMIT_BYTES - RESERVE_BYTES);
+        assert!(account.needs_liveness_check(4096));
+        account.record_answer();
+        assert!(!account.needs_liveness_check(4096) && account.needs_liveness_check(1 << 20));
+        account.expire_answer();
+        assert!(account.needs_liveness_check(4096));
     }
 
     #[test]

@@ -46,8 +46,7 @@ enum AdmissionResult {
 
 impl LivenessCheck {
     fn is_missing(self, account: &Account, bytes: usize) -> bool {
-        matches!(self, Self::Due | Self::Running)
-            && (bytes > MAX_REGULAR_REQUEST_BYTES || account.needs_reserve(bytes))
+        matches!(self, Self::Due | Self::Running) && account.needs_liveness_check(bytes)
     }
 
     fn decide_admission(self, account: &Account, bytes: usize) -> AdmissionResult {
@@ -215,6 +214,7 @@ impl Requests {
         self.stalled_seconds = if is_oversized || is_paused { self.stalled_seconds + 1 } else { 0 };
         let is_starved = self.find_starved_bytes().is_some_and(|it| self.account.is_host_full(it));
         self.starved_seconds = if is_starved { self.starved_seconds + 1 } else { 0 };
+        self.account.expire_answer();
         if self.liveness_check == LivenessCheck::Passed {
             self.liveness_check = LivenessCheck::Due;
         }
@@ -348,6 +348,7 @@ impl Requests {
         metrics: &mut LoopMetrics,
         now: Duration,
     ) -> Option<IoRequest> {
+        self.account.record_answer();
         if cookie == LIVENESS_CHECK_COOKIE {
             self.liveness_check = LivenessCheck::Passed;
         }

@@ -9,7 +9,7 @@ from harness.blocks import BLOCK_SIZE, GIB, MIB
 from harness.dev_cluster import DevCluster
 from harness.nbd_client import TRIM, WRITE
 from harness.processes import run_command
-from harness.verdicts import check_promise, log_message, register_case
+from harness.verdicts import Skipped, check_promise, log_message, register_case
 
 SECTOR_SIZE = 512
 BALLAST_BYTES = 8 * MIB
@@ -41,8 +41,11 @@ def release_ballast(cluster):
     for name in ("node1", "node2"):
         path = cluster.disks[name].mount_point / "ballast"
         size = path.stat().st_size
-        assert size, f"node3 has over {BALLAST_BYTES=} more room than {name}"
+        if not size:
+            raise Skipped(f"node3 has over {BALLAST_BYTES=} more room than {name}")
         os.truncate(path, size - MIB)
+    # Outlasts the interval at which a node measures its free space.
+    time.sleep(3)
 
 
 def fill_member(cluster, client):

@@ -15,7 +15,7 @@ use qvol_core::{Broadcast, BroadcastBatch, Message, NodeId, Part, Weight};
 use super::{Envelope, write_header};
 use crate::error::ConnectionError;
 
-/// The cache is cleared at this size. A restart of 9,000 volumes takes a tenth of it.
+/// The cache is cleared at this size. A restart of 9,000 volumes takes about a quarter of it.
 const MAX_CACHED_BYTES: usize = 4 << 20;
 /// What an entry takes besides its encoding.
 const ENTRY_BYTES: usize = 256;
@@ -46,7 +46,10 @@ impl Cache {
             return;
         }
         let key = (broadcast.origin, broadcast.token);
-        self.entries.insert(key, (Arc::downgrade(broadcast), encoding.into()));
+        let entry = (Arc::downgrade(broadcast), encoding.into());
+        if let Some((_, replaced)) = self.entries.insert(key, entry) {
+            self.size_bytes -= ENTRY_BYTES + replaced.len();
+        }
     }
 
     fn append_encoding(

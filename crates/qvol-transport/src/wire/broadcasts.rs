@@ -139,15 +139,23 @@ mod tests {
         batch
     }
 
+    /// Other tests may clear the shared cache.
     #[test]
-    fn cache_serves_a_duplicate_but_no_other_broadcast_of_its_key() {
+    fn duplicate_is_not_decoded_again() {
+        let (mut cache, encoding) =
+            (Cache::default(), postcard::to_stdvec(&build_batch(1)[0].0).unwrap());
+        let [first, second] = [(); 2].map(|()| cache.take_broadcast(&encoding).unwrap().0);
+        assert!(Arc::ptr_eq(&first, &second));
+    }
+
+    #[test]
+    fn broadcasts_of_one_key_keep_their_own_bytes() {
         let parts = (Part::Gateway, Part::Gateway);
         let batches = [build_batch(1), build_batch(2)];
         for batch in batches.iter().cycle().take(4) {
             let expected_body = postcard::to_stdvec(&(parts, batch)).unwrap();
             let decoded = decode_body(&expected_body);
             assert_eq!(decoded, *batch);
-            assert!(Arc::ptr_eq(&decoded[0].0, &decode_body(&expected_body)[0].0));
             for batch in [&decoded, batch] {
                 let mut frame = Vec::new();
                 write_batch(0, parts, batch, &mut frame).unwrap();

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     pin::pin,
     sync::{Arc, Mutex, MutexGuard, PoisonError, Weak},
     time::Duration,
@@ -245,7 +246,7 @@ impl Cluster {
                 (node, if let Ok(result) = early_result { result } else { answer.await })
             }
         }));
-        let mut answers = BTreeMap::new();
+        let (mut answers, mut checked_count) = (BTreeMap::new(), 0);
         loop {
             match timeout(CHECK_INTERVAL, pending.next()).await {
                 Ok(Some((node, Ok(Ok(answer))))) => drop(answers.insert(node, answer)),
@@ -255,9 +256,9 @@ impl Cluster {
                     let ProgressTimes { last_start, last_reply } = *progress.lock_times();
                     let is_over = last_start.elapsed() >= STATUS_TIMEOUT
                         && last_reply.elapsed() >= SURVEY_IDLE_TIMEOUT;
-                    if is_over
-                        || (last_start.elapsed() >= DOWN_HOST_TIMEOUT && is_sufficient(&answers))
-                    {
+                    let is_check_due = last_start.elapsed() >= DOWN_HOST_TIMEOUT
+                        && mem::replace(&mut checked_count, answers.len()) < answers.len();
+                    if is_over || (is_check_due && is_sufficient(&answers)) {
                         return answers;
                     }
                 }

@@ -1,57 +1,89 @@
 //! Whether a host that has not answered a survey is down. Only its peers' lasting silence shows that.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, HashMap},
     time::Duration,
 };
 
-use qvol_core::{HostStatus, MemberState, NodeId, ReplicaCondition, VolumeId};
+use qvol_core::{HostStatus, MemberState, MemberStatus, NodeId, ReplicaCondition, VolumeId};
 
 use crate::{Liveness, ReplicaFault, ReplicaReport, ReplicaRole, ReplicaState, VolumeReport};
 
 /// A shorter silence may be a pause or a restart. As in the alert rule QvolVolumeUnavailable.
 pub(crate) const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(10);
 
+/// For each node without an answer, the shortest silence that a witness reports. It is `None` if one
+/// still hears the node.
+type Silences = HashMap<NodeId, Option<Duration>>;
+
 /// What the hosts that have answered know of the others.
 pub(crate) struct Witnesses<'a> {
     answers: &'a BTreeMap<NodeId, HostStatus>,
-    /// The shortest that a witness reports. It is `None` if one still hears the node.
-    silences: HashMap<NodeId, Option<Duration>>,
+    /// Takes a pass over all replicas, which a survey without a missing answer does not need.
+    silences: OnceCell<Silences>,
 }
 
 impl<'a> Witnesses<'a> {
     pub fn new(answers: &'a BTreeMap<NodeId, HostStatus>) -> Self {
-        let mut witnesses = Self { answers, silences: HashMap::new() };
-        for host in answers.values() {
-            for volume in &host.volumes {
-                for status in &volume.members {
-                    let is_heard =
-                        status.silence.is_zero() && status.state != MemberState::Unreachable;
-                    witnesses
-                        .add_silence(status.member.node, (!is_heard).then_some(status.silence));
-                }
-                volume.frontends.iter().for_each(|node| witnesses.add_silence(*node, None));
-            }
-            let served = host.replicas.iter().filter(|it| it.controller_absence.is_none());
-            for config in served.filter_map(|replica| replica.config.as_ref()) {
-                witnesses.add_silence(config.version.epoch.node, None);
-            }
-        }
-        // An election's age says less than a controller, because another member's failure starts it.
-        witnesses.silences.extend(witnesses.list_missing_electors());
-        witnesses
+        Self { answers, silences: OnceCell::new() }
     }
 
-    fn add_silence(&mut self, node: NodeId, silence: Option<Duration>) {
+    pub fn has_witness(&self, node: NodeId) -> bool {
+        self.answers.contains_key(&node) || self.get_silences().contains_key(&node)
+    }
+
+    pub fn get_liveness(&self, node: NodeId) -> Liveness {
+        if self.answers.contains_key(&node) {
+            return Liveness::Alive;
+        }
+        match self.get_silences().get(&node) {
+            Some(None) => Liveness::Alive,
+            Some(Some(silence)) if *silence >= MIN_OUTAGE_DURATION => Liveness::Down,
+            _ => Liveness::Unknown,
+        }
+    }
+
+    fn get_silences(&self) -> &Silences {
+        self.silences.get_or_init(|| {
+            // An election's age says less than a controller, because another member's failure starts it.
+            let mut silences = self.list_missing_electors();
+            silences.extend(self.list_peer_silences());
+            silences
+        })
+    }
+
+    fn add_silence(&self, silences: &mut Silences, node: NodeId, silence: Option<Duration>) {
         if !self.answers.contains_key(&node) {
-            let shortest = self.silences.entry(node).or_insert(silence);
+            let shortest = silences.entry(node).or_insert(silence);
             *shortest = silence.min(*shortest);
         }
     }
 
-    /// Returns the hosts without another witness that would complete the majority of a volume without
-    /// a controller, and how long it has had none.
-    fn list_missing_electors(&self) -> HashMap<NodeId, Option<Duration>> {
+    /// Controllers hear their members and frontends, and replicas their controllers.
+    fn list_peer_silences(&self) -> Silences {
+        let mut silences = Silences::new();
+        for host in self.answers.values() {
+            for volume in &host.volumes {
+                for MemberStatus { member, state, silence, .. } in &volume.members {
+                    let is_heard = silence.is_zero() && *state != MemberState::Unreachable;
+                    self.add_silence(&mut silences, member.node, (!is_heard).then_some(*silence));
+                }
+                for node in &volume.frontends {
+                    self.add_silence(&mut silences, *node, None);
+                }
+            }
+            let served = host.replicas.iter().filter(|it| it.controller_absence.is_none());
+            for config in served.filter_map(|replica| replica.config.as_ref()) {
+                self.add_silence(&mut silences, config.version.epoch.node, None);
+            }
+        }
+        silences
+    }
+
+    /// Returns the hosts that would complete the majority of a volume without a controller, and how
+    /// long it has had none.
+    fn list_missing_electors(&self) -> Silences {
         let mut orphans: HashMap<VolumeId, Vec<_>> = HashMap::new();
         for replica in self.answers.values().flat_map(HostStatus::list_running_replicas) {
             if let Some((absence, config)) = replica.controller_absence.zip(replica.config.as_ref())
@@ -60,33 +92,20 @@ impl<'a> Witnesses<'a> {
                 orphans.entry(replica.volume).or_default().push((absence, config, replica.replica));
             }
         }
-        let mut electors = Self { answers: self.answers, silences: HashMap::new() };
+        let mut silences = Silences::new();
         for replicas in orphans.values() {
             let absence = replicas.iter().map(|(absence, ..)| *absence).min();
             let configs = replicas.iter().map(|(_, config, _)| config);
             let Some(config) = configs.max_by_key(|config| config.version) else { continue };
-            for member in config.get_members().filter(|it| !self.silences.contains_key(&it.node)) {
+            for member in config.get_members() {
                 if config.has_quorum(|voter| {
                     voter == member || replicas.iter().any(|(.., id)| *id == voter.replica)
                 }) {
-                    electors.add_silence(member.node, absence);
+                    self.add_silence(&mut silences, member.node, absence);
                 }
             }
         }
-        electors.silences
-    }
-
-    pub fn has_witness(&self, node: NodeId) -> bool {
-        self.answers.contains_key(&node) || self.silences.contains_key(&node)
-    }
-
-    pub fn get_liveness(&self, node: NodeId) -> Liveness {
-        match self.silences.get(&node) {
-            _ if self.answers.contains_key(&node) => Liveness::Alive,
-            Some(None) => Liveness::Alive,
-            Some(Some(silence)) if *silence >= MIN_OUTAGE_DURATION => Liveness::Down,
-            _ => Liveness::Unknown,
-        }
+        silences
     }
 }
 

@@ -19,7 +19,7 @@ use futures::{
 };
 use qvol_core::{
     Call, CallError, CallResult, CatalogCopy, ClusterPolicy, HostCall, HostStatus, NodeId, Reply,
-    VolumeCall, VolumeLocation, VolumeStatus, flow::Backoff,
+    StatusScope, VolumeCall, VolumeLocation, VolumeStatus, flow::Backoff,
 };
 
 use crate::{
@@ -271,10 +271,7 @@ impl Io {
 
     /// Its lists may lack the replicas of a disk that is not running.
     pub async fn get_partial_status(&self, node: NodeId) -> Result<Box<HostStatus>, CallError> {
-        match self.call_host(node, HostCall::GetBriefStatus).await? {
-            Reply::Host(status) => Ok(status),
-            _ => Err(build_reply_error()),
-        }
+        HostStatus::fetch_pages(StatusScope::Brief, |call| self.call_host(node, call)).await
     }
 
     /// Whether one of the hosts in `location` hears the volume's controller. Starts no search.

@@ -9,8 +9,8 @@ use std::{collections::BTreeMap, time::Duration};
 use super::Gateway;
 use crate::{Location, NodeId, VolumeId};
 
-/// Replaces `failure_timeout` as the members' wait if they are overloaded. Nothing extends it, because
-/// the 10 s of a returning majority count from the same time.
+/// Replaces `failure_timeout` as the members' wait if they are overloaded. The 10 s of a returning majority
+/// count from the same time. Only a starved member waits longer, as its own election would be no faster.
 const OVERLOADED_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Hash)]
@@ -58,7 +58,7 @@ impl Gateway {
         let (context, deferrals) = (&self.context, &mut self.deferred_elections.0);
         let is_storm = context.is_in_restart_storm();
         deferrals.retain(|_, it| match is_storm {
-            true => context.get_elapsed(it.opened_at) < OVERLOADED_TIMEOUT,
+            true => context.is_starved || context.get_elapsed(it.opened_at) < OVERLOADED_TIMEOUT,
             false => {
                 context.get_elapsed(it.asked_at.unwrap_or(it.opened_at))
                     < context.settings.failure_timeout

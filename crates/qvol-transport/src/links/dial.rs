@@ -13,6 +13,9 @@ const CONNECTED_SEED_DELAY: Duration = Duration::from_secs(10);
 /// this long after its start, a host with this many unfinished ones lets the lower id dial.
 pub(super) const STARTUP_DURATION: Duration = Duration::from_secs(6);
 pub(super) const MIN_HANDSHAKE_BACKLOG: usize = 16;
+/// Data links are a third of the handshakes of that start. So for this long, an overloaded host sends
+/// their light messages over the control link.
+pub(super) const DATA_LINK_DELAY: Duration = Duration::from_secs(20);
 
 /// Counts from the start of a dial, so one that took long to fail is repeated at once.
 pub type Backoff = qvol_core::flow::Backoff<Instant>;
@@ -76,6 +79,17 @@ impl Links {
         self.listener.is_some()
             && self.now < self.start_time + STARTUP_DURATION
             && self.has_handshake_backlog()
+    }
+
+    /// Whether the data link `key` has no connection, and is not worth a handshake yet.
+    pub(super) fn is_dial_postponed(&mut self, key: LinkKey) -> bool {
+        self.paths.is_overloaded()
+            && self.now < self.start_time + DATA_LINK_DELAY
+            && key.channel == Channel::Data
+            && !self.id.is_frontend()
+            && !key.peer.node.is_frontend()
+            && (self.peers.get_link(key))
+                .is_none_or(|link| link.dialed.or(link.accepted).is_none() && !link.has_messages())
     }
 
     pub(super) fn has_handshake_backlog(&self) -> bool {

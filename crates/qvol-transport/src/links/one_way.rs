@@ -105,7 +105,7 @@ impl Links {
                 self.announce_peer_change(key.peer.node, PeerChange::Silent { is_dialed });
             }
         }
-        if self.peers.get_or_insert_link(key).dialed.is_none() {
+        if !self.is_dial_postponed(key) && self.peers.get_or_insert_link(key).dialed.is_none() {
             self.dial_link(key);
         }
     }

@@ -3,7 +3,7 @@
 //! Data and resync messages take a link between their two endpoints. Control messages all take the
 //! link between the two gateways. Any link can stand in for one that cannot be dialed.
 
-use qvol_core::{MAX_MESSAGE_BYTES, Weight, paths::Symptom};
+use qvol_core::{MAX_MESSAGE_BYTES, Weight, flow::MAX_LIGHT_BYTES, paths::Symptom};
 
 use super::*;
 use crate::{credentials::Permission, mailbox::PushError};
@@ -105,6 +105,12 @@ impl Links {
         let (owner, key) = find_link(envelope.from, peer, envelope.message.get_channel());
         let is_up = |link: &mut Link| link.sender.is_some();
         if owner == self.part
+            && self.is_dial_postponed(key)
+            && envelope.message.estimate_bytes() <= MAX_LIGHT_BYTES
+            && (self.part != Part::Gateway || self.peers.find_working_link(node).is_some())
+        {
+            self.send_over_any_link(node, envelope);
+        } else if owner == self.part
             && (self.peers.get_link(key).is_some_and(is_up)
                 || self.router.get_address(node).is_some())
         {

@@ -1,7 +1,7 @@
 //! Which host of a pair dials while a fleet starts.
 
 use super::*;
-use crate::links::dial::{MIN_HANDSHAKE_BACKLOG, STARTUP_DURATION};
+use crate::links::dial::{DATA_LINK_DELAY, MIN_HANDSHAKE_BACKLOG, STARTUP_DURATION};
 
 /// A host whose peers accept TCP and never answer. Its clock moves only when a test says so.
 struct StartingHost {
@@ -76,4 +76,37 @@ fn only_the_newest_heartbeat_waits_for_a_handshake() {
     messages.iter().for_each(|message| a.links.send(b.id, message.clone()));
     run_until([&mut a, &mut b], |[_, b]| b.list_messages().contains(&&messages[1]));
     assert_eq!(b.list_messages(), [&messages[2], &messages[1]]);
+}
+
+/// Returns two overloaded hosts that have just started, and have only their control link.
+fn start_overloaded_pair(cluster: &Cluster) -> (TestNode, TestNode) {
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    a.learn_address(&b);
+    b.learn_address(&a);
+    a.links.send(b.id, build_control_message(0));
+    run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 0));
+    a.links.set_overloaded(true);
+    b.links.set_overloaded(true);
+    (a, b)
+}
+
+#[test]
+fn overloaded_start_dials_a_data_link_only_for_a_large_message() {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = start_overloaded_pair(&cluster);
+    deliver(&mut a, &mut b, 1);
+    deliver(&mut b, &mut a, 2);
+    assert_eq!([a.get_connection_count(), b.get_connection_count()], [1, 1]);
+    a.links.send(b.id, build_data_message(3, 1 << 20));
+    run_until([&mut a, &mut b], |[a, b]| b.has_message(a.id, 3));
+    assert_eq!([a.get_connection_count(), b.get_connection_count()], [2, 2]);
+}
+
+#[test]
+fn overloaded_host_dials_a_data_link_after_its_start() {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = start_overloaded_pair(&cluster);
+    a.links.start_time -= DATA_LINK_DELAY;
+    deliver(&mut a, &mut b, 1);
+    assert_eq!([a.get_connection_count(), b.get_connection_count()], [2, 2]);
 }

@@ -73,9 +73,9 @@ impl WalCredit {
         limit.saturating_sub(usage.appended).min(max_unsynced.saturating_sub(usage.unsynced))
     }
 
-    /// Whether the write-back has left bulk entries less than a batch.
-    pub fn is_exhausted(&self, usage: WalUsage) -> bool {
-        self.is_write_back_due && self.get_limit(usage) < usage.appended + self.batch_bytes
+    /// Whether the write-back needs its maximum depth, at which it slows the WAL's writes too.
+    pub fn is_write_back_behind(&self, usage: WalUsage) -> bool {
+        self.is_write_back_due && self.get_limit(usage) < usage.appended + self.wal_bytes / 8
     }
 
     /// Returns how many requests the write-back should have started at once.

@@ -92,7 +92,7 @@ pub struct Store {
     pub deferred_discard_count: usize,
     /// Writes or discards wait for the next checkpoint, or soon will.
     pub is_checkpoint_awaited: bool,
-    /// The writers of the current burst have run out of credit. Until then, appending would only add
+    /// A write-back has fallen behind in the current burst. Until then, appending would only add
     /// the files' growth and the rewriting.
     pub needs_faster_write_back: bool,
 }

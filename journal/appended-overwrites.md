@@ -21,13 +21,14 @@ A burst that goes on stops appending once the files have about 2.4 times the dat
 ## When a burst starts to append
 
 At first the closing of a generation decided. But only a write-back can fall behind, so each burst's first generation, 96 MiB, was written in place while the writers waited.
-That was [the loss of 16 to 28% in runs of 3 s](cost-against-0.3.0.md). Now the running write-back starts to append when the credit runs out.
+That fits [the loss of 16 to 28% in runs of 3 s](cost-against-0.3.0.md). Now the running write-back starts to append when it needs its maximum depth, at which it slows the WAL's writes too.
 
 | 16,384 uniform writes at depth 256, on a simulated device with a WAL of 32 MiB | ms |
 |---|---|
 | In place | 435 |
 | Decided when a generation is closed | 217 |
-| **Decided during the write-back** | 156 |
+| During the write-back, when the credit runs out | 156 |
+| **During the write-back, at its maximum depth** | 148 |
 | Always appended, as in 011c162 | 144 |
 
 The test is `first_write_back_of_a_burst_appends_once_it_falls_behind`.

@@ -16,7 +16,10 @@ python3 benchmarks/cpu q=target/release/qvol --volume-mib 128 --seconds 3 --roun
 | Median write at depth 1, µs | 313, 346, 358 | 346, 342, 346 | Within the range |
 | CPU for a write at 2,000 a second, µs | 328, 352, 339 | 339, 339, 367 | Within the range |
 
-The loss in small writes was not traced. Their CPU rose by about 6%, so they mostly wait longer. One suspect is that commits now [wait for the marker's flush](bugs/foreign-flush-dropped-a-write-back.md),
-because the state directory shares the data's device here.
+The small writes' CPU rose by about 6%, so they mostly waited. The likely cause is no bug fix: since c17e6e6c, [a burst's first write-back never appended](appended-overwrites.md#when-a-burst-starts-to-append).
+On a simulated device that alone costs 34% of a short burst's rate, and 3% after its fix. **The fix was not timed on an idle disk.**
 
-The restart storm was not measured. A volume that needs a rebooted host beside a dead one [waits 4 s](bugs/reverted-machine-beats-late-voter.md), and a full export takes two to four times as long.
+The first suspect was that commits [wait for the marker's flush](bugs/foreign-flush-dropped-a-write-back.md). But a node makes that only every 2 s. One run had a switch for each suspect, and showed nothing:
+three clusters wrote enough to put the disk into [its slow state](storage-large-writes.md#the-runs-at-175-mibs), and every variant ranged from under 13,000 to over 23,000 uniform writes a second.
+
+The restart storm was not measured. A volume that needs a rebooted host beside a dead one [waits 4 s](bugs/reverted-machine-beats-late-voter.md), and a full export takes twice as long.

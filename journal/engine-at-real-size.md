@@ -75,7 +75,7 @@ On an idle machine it is 1.11 to 1.21 times. An index of a leaf's long runs woul
 ## Against the sparse engine
 
 On tmpfs, a node appended its zipf writes although the write-back kept up. Growing the files took 1% of the profile, and the rewriting ran during the next load, so that 1 MiB writes seemed to have regressed too.
-Now a burst also needs the WAL's credit to have run out. On a virtual disk, uniform writes still reach 58,000 to 61,000 a second, against 31,000 to 36,000 in place.
+Now a burst also needs [the write-back to have fallen behind](appended-overwrites.md#when-a-burst-starts-to-append). On a virtual disk, uniform writes still reach 58,000 to 61,000 a second, against 31,000 to 36,000 in place.
 
 `benchmarks/cpu` on tmpfs, in µs of CPU for each request over three nodes: medians and ranges of four alternating rounds on a busy machine.
 

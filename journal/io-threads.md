@@ -74,6 +74,28 @@ So they cost a seventh more CPU where one disk is the limit, and gain nothing th
 The gateway still makes about half of the reads, probably because a deep queue counts as light while all of it is in the socket. The commit "Use read tasks for a deep queue that is
 wholly in its socket" changes that. It is reverted, because it was never measured.
 
+## The CPU of large writes
+
+011c162 took 34% more CPU for a write of 1 MiB than 0.2.0. On an idle 32-core VM with one disk, the I/O threads explain all that was left of that.
+`benchmarks/cpu --volume-mib 256 --seconds 1.5 --rounds 2 --loads large-write`, in three alternating runs, at optimization level 2 without LTO. The two groups of rows are from two machines:
+
+| | Writes a second | CPU for each, µs | Context switches |
+|---|---|---|---|
+| 0.2.0, mapped | 591, 601, 611 | 4,864, 4,614, 4,507 | 26 |
+| Tasks of 256 KiB | 660, 700, 770 | 5,449, 5,137, 4,718 | 38 |
+| `io_threads = 0` | 592, 618, 614 | 4,672, 4,341, 4,315 | 26 |
+| | | | |
+| Tasks of 256 KiB | 722, 656, 644 | 5,130, 5,456, 5,599 | 40 |
+| That, and a payload is decoded as a slice of its frame | 672, 661, 654 | 5,390, 5,404, 5,503 | 40 |
+| The slices, and a second thread only for a backlog of 1 MiB | 606, 588, 600 | 5,304, 5,567, 5,483 | 36 |
+| The slices, and **tasks of 768 KiB** | 742, 682, 701 | 4,678, 4,996, 4,946 | 26 |
+
+So the cost was the wake-ups for each task. The slices save a copy that is 3% of the profile, but no run resolved that, and they needed a thread-local variable, so they were dropped.
+A light guest's message would wait about 0.4 ms longer for a large task. So a connection uses those only after 100 ms without a small message. That condition was added after these runs.
+
+The first machine also ran `benchmarks/isolation --rows large-reads --nodes 3 --seconds 3`, because 011c162 had once read at 55% of 0.2.0's rate there. No loss is left:
+2,612, 2,667 and 2,445 MiB/s for 0.2.0, and 2,289, 2,667 and 2,776 now. The light guests' p99 was 6.5, 6.0 and 5.7 ms, and 8.7, 6.0 and 5.9.
+
 ## What remains
 
 Four disks give 2.5 times the writes of one, against a target of 3.2. At 234,000 writes a second the three nodes use 18 of the machine's 32 hardware threads, beside 24 of fio. The target would need

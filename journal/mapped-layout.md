@@ -96,6 +96,9 @@ and of moved blocks were as slow as before (496 and 460 MiB/s), and the longest 
 | Small first writes go straight to new space when the WAL's queue is long | 4 KiB 51.3k a second at 8.3 µs; 32 KiB 9.9k | 55.6k at 10.2 µs; 13.3k |
 | A start reads only the live WAL (both layouts; one run) | 290 to 300 ms after large writes | 20 to 40 ms |
 
+The lookup for those first writes took a tenth of a saturated shard's profile under pure overwrites. After 16 overwrites in a row, a replica now looks up only every 16th write.
+For `uniform-write` on tmpfs of an idle machine, the three shards took 32.4, 31.0 and 32.1 µs for a write, against 35.8, 32.8 and 33.4. That build also [decoded without a copy](io-threads.md#the-cpu-of-large-writes), which was 0.6% of the profile.
+
 The longest call of the engine is 1.3 to 2.0 ms in steady large writes and reads, but 9 to 12 ms in runs whose memory still grows.
 Timing its parts showed two causes. Dropping a generation's overlays took 3 to 4.5 ms, and is now done in steps. Single calls of
 9 ms remain in the write-back and the WAL; they match a first access to a huge page (`read-path.md`), which is not confirmed.

@@ -50,6 +50,8 @@ Medians of three alternating runs of 1 s, with the guests on three hosts. These 
 - So the one large gain left was to lay out all of the code at once. The [optimized build](optimized-build.md) takes a third off the user time, and 12 to 17% off the total.
   Going further means a second, much smaller implementation of the steady state, which was not built.
 
+A later profile, on tmpfs of a busy machine, was as flat: no function of qvol had over 0.6% of the samples by itself, and the sleeps and wake-ups in the kernel had a quarter.
+
 | Considered | Most that it can save | Why not |
 |---|---|---|
 | No `epoll_wait` for a borrowed gateway that has only mail | 1.5 µs | Below what a run resolves |

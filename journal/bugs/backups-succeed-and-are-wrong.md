@@ -22,4 +22,7 @@ An independent model-run test found that. A finished file is now checked, and a 
 | Incremental export | 149 to 245 | 289 to 403 |
 | Import, in other runs | 1,195 to 1,656 | 1,472 to 1,600 |
 
+The two reads now run at once, and so do the two checks of the file. For 512 MiB, in three alternating runs on a busy machine, that cut 2.4 to 2.8 s to 1.8 to 1.9, against 0.9 to 1.0 for 011c162.
+The node still serves the data twice. A single read would have to pass through this process and a second `qemu-nbd`, and was not built.
+
 **Tests.** The cases of `exact_backups`. `longest_chain` restores 2,000 files.

@@ -11,10 +11,14 @@ And after a revert to a snapshot of 0.1.0, deleting the markers as the runbook s
 
 **Tried.** A wait of 6 s. It broke the 5 s that two tests and the target allow a returning majority.
 
-**Not done.** Waiting without a limit while no client asks. That needs a sign of demand in each pre-vote, and delays the replacement of a dead host for as long.
+**Then a longer wait while no client asks.** After the 4 s, the voter still refuses each pre-vote that is marked idle, until `replace_delay`. A candidate marks it if its host has had no query for the volume in 2 s, so a client that reaches any member ends the wait, in about 0.1 s in the simulator.
+A replica without a controller sends the same query as a client, and at first that ended every wait. Its host now sends none while its candidate hears a quorum.
+The wait has a limit, because the dead host's replicas must be replaced. Pre-votes of 0.3.0 are never idle.
 
-**Cost.** If a volume needs a rebooted host while its third is dead, it serves 4 s after that start, not 0.5 s. A restart without a reboot is unchanged.
+**Cost.** If a volume needs a rebooted host while its third is dead, it serves 4 s after that start, not 0.5 s. If nobody asks for it, it has no controller for up to `replace_delay`: status calls it unavailable, its third replica is rebuilt that much later,
+and two candidates each send 4 pre-votes a second. A restart without a reboot is unchanged, and so is one in which all voters answer within a second.
 
-**Still open.** The write is lost if its last holder is silent for longer: `rollbacks.rollback_while_holder_crashes.machine`, an expected failure.
+**Still open, and no fix is possible.** The write is lost if a client asks while its last holder stays silent: `rollbacks.rollback_while_holder_crashes.machine`, an expected failure.
+The two hosts then have the same state and input as after a power loss that the third did not survive, in which they must serve within 10 s.
 
-**Tests.** `a_reverted_machine_waits_for_a_voter_that_is_three_seconds_late`, `a_disk_of_version_0_1_0_is_in_doubt_if_the_marker_of_a_later_start_was_deleted`.
+**Tests.** `a_reverted_machine_waits_for_a_voter_that_is_three_seconds_late`, `a_reverted_machine_waits_minutes_for_a_voter_while_no_client_needs_the_volume`, `rollbacks.rollback_while_holder_crashes.machine_without_client`, `a_disk_of_version_0_1_0_is_in_doubt_if_the_marker_of_a_later_start_was_deleted`.

@@ -33,7 +33,7 @@ pub(crate) struct Route {
     answered_at: Vec<(NodeId, Duration)>,
     backoff: Backoff,
     queried_at: Option<Duration>,
-    used_at: Duration,
+    pub used_at: Duration,
     /// When a controller was first and last needed, since one was last confirmed.
     wait: Option<(Duration, Duration)>,
 }

@@ -15,6 +15,8 @@ use crate::{
 
 /// Far longer than an fsync in a reboot storm, because giving up costs a new epoch.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that waits for a volume asks again within this time, and so does a candidate.
+const QUERY_LIFETIME: Duration = Duration::from_secs(2);
 /// Failovers further apart than this, in seconds, are unrelated.
 const FAILOVER_STREAK_SECONDS: u64 = 120;
 
@@ -50,6 +52,10 @@ pub(crate) struct Candidate {
     is_refused: bool,
     /// A pre-vote of a new volume can overtake a member's activation, and is then repeated at once.
     may_repeat_early: bool,
+    /// When another node last asked this one for the volume.
+    queried_at: Option<Duration>,
+    /// When each replica that answers has last refused a pre-vote.
+    refused_at: BTreeMap<ReplicaId, Duration>,
 }
 
 /// What a quorum of promises determines. None of it is committed until a quorum has stored it.
@@ -83,7 +89,22 @@ impl Candidate {
             backoff: Backoff::default(),
             is_refused: !context.settings.supports_config(config),
             may_repeat_early: config.version == ConfigVersion::default(),
+            queried_at: None,
+            refused_at: BTreeMap::new(),
         }
+    }
+
+    /// Whether a quorum answers, and this host has a voter in its newest config. A query for the
+    /// volume would then find nothing new, and would pass for a client's.
+    pub fn is_heard_by_quorum(&self, context: &Context) -> bool {
+        let Phase::PreVote { granted_at } = &self.phase else { return false };
+        let has_answered = |member: Member| {
+            let answered_at =
+                granted_at.get(&member.replica).max(self.refused_at.get(&member.replica));
+            answered_at.is_some_and(|at| context.get_elapsed(*at) < QUERY_LIFETIME)
+        };
+        self.config.has_quorum(has_answered)
+            && self.config.voters.iter().any(|it| it.node == context.id && has_answered(*it))
     }
 
     /// Whether to keep trying. `is_election_due` says that a local replica still lacks a controller.
@@ -113,7 +134,17 @@ impl Candidate {
     pub fn retransmit(&mut self, context: &mut Context) {
         let (request, max_interval) = match self.phase {
             Phase::PreVote { .. } => {
-                (ReplicaRequest::PreVote { handover_from: self.handover_from }, LEASE_INTERVAL)
+                let is_invited = self.handover_from.is_some_and(|it| it.node != context.id);
+                let used_at = context.routes.get(self.config.volume).map(|route| route.used_at);
+                let is_idle = self
+                    .queried_at
+                    .max(used_at)
+                    .is_none_or(|at| context.get_elapsed(at) > QUERY_LIFETIME)
+                    && !is_invited;
+                (
+                    ReplicaRequest::PreVote { handover_from: self.handover_from, is_idle },
+                    LEASE_INTERVAL,
+                )
             }
             Phase::Prepare { .. } => (ReplicaRequest::Prepare, RETRANSMIT_INTERVAL),
         };
@@ -138,6 +169,7 @@ impl Candidate {
 
     /// Call this after answering a [`Message::Locate`], with which a pending replica answers a pre-vote.
     pub fn repeat_first_pre_vote(&mut self, context: &mut Context) {
+        self.queried_at = Some(context.now);
         if std::mem::take(&mut self.may_repeat_early) && self.epoch.number == 0 {
             self.backoff.reset();
             self.retransmit(context);
@@ -168,6 +200,7 @@ impl Candidate {
                     granted_at.insert(address.replica, context.now);
                 } else {
                     granted_at.remove(&address.replica);
+                    self.refused_at.insert(address.replica, context.now);
                 }
                 self.adopt_config(config);
                 self.is_refused |= !context.settings.supports_config(&self.config);

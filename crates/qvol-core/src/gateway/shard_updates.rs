@@ -100,7 +100,9 @@ impl Gateway {
                 continue;
             }
             // The query would end the other members' wait.
-            if self.deferred_elections.contains(volume) {
+            if self.deferred_elections.contains(volume)
+                || self.candidates.get(&volume).is_some_and(|it| it.is_heard_by_quorum(context))
+            {
                 continue;
             }
             context.routes.add_hint(&VolumeLocation::from(&*config), context.now);

@@ -161,7 +161,7 @@ pub fn create_config(voters: &[Host]) -> VolumeConfig {
 
 #[derive(Clone)]
 enum Machine {
-    Candidate(Candidate),
+    Candidate(Box<Candidate>),
     Controller(Box<Controller>),
     Crashed,
 }
@@ -206,7 +206,7 @@ impl Proposer {
             node,
             Directory::new(CatalogCopy::default()),
         );
-        let machine = Machine::Candidate(Candidate::new(&context, config, None, true));
+        let machine = Machine::Candidate(Candidate::new(&context, config, None, true).into());
         let mut proposer = Self {
             context,
             machine,

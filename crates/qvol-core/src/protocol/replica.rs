@@ -23,6 +23,9 @@ pub enum ReplicaRequest {
     /// Asks whether a prepare would be welcome. `handover_from` names a controller that consents.
     PreVote {
         handover_from: Option<Epoch>,
+        /// No client or command has asked the candidate's host for the volume lately.
+        #[serde(default)]
+        is_idle: bool,
     },
     Prepare,
     /// Answers a [`ReplicaReply::PromiseSent`] whose promise has not arrived.

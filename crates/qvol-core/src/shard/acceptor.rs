@@ -157,7 +157,7 @@ impl Replica {
             self.lease.record_arrival(context, from, epoch, lease);
         }
         if let Some(config) = &self.record.config {
-            if let ReplicaRequest::PreVote { handover_from } = request {
+            if let ReplicaRequest::PreVote { handover_from, .. } = request {
                 let is_free = !self.lease.is_held(context.now) || handover_from == Some(promised);
                 let is_granted = is_free && !self.is_deferring_votes(context, disk);
                 return Some(ReplicaReply::PreVote {

@@ -128,9 +128,22 @@ impl<S: Storage> Shard<S> {
             Message::ToReplica(address, ref request)
                 if from != address.epoch.into() && !request.is_scan() => {}
             // The sender retransmits.
-            Message::ToReplica(address, _)
+            Message::ToReplica(address, request)
                 if self.rollback_check.is_open_to(context, from)
-                    && self.rollback_check.awaits_voter(replicas, address.replica) => {}
+                    && self.rollback_check.awaits_voter(
+                        context,
+                        replicas,
+                        address.replica,
+                        &request,
+                    ) =>
+            {
+                let replica = replicas.get(&address.replica);
+                if let Some(reply) =
+                    replica.and_then(|it| it.build_waiting_reply(context, &request))
+                {
+                    context.send(from, Message::FromReplica(address, reply));
+                }
+            }
             Message::ToReplica(address, request)
                 if self.rollback_check.is_open_to(context, from) =>
             {

@@ -259,7 +259,11 @@ fn run_rollback_steps(steps: &[Step]) -> (bool, bool) {
             Step::RestartC => cluster.restart(C),
             Step::AllowElection => cluster.remove_rules(&[election]),
         }
-        cluster.run_for(VOTER_WAIT + from_millis(4000));
+        // Unless someone asks for the volume, C waits longer for A.
+        for _ in 0..VOTER_WAIT.as_secs() + 4 {
+            cluster.start_volume_call(B, VOLUME, qvol_core::VolumeCall::GetStatus);
+            cluster.run_for(from_millis(1000));
+        }
         if snapshot.is_none() {
             let status = cluster.get_host_status(C);
             is_noticed |= !status.incidents.is_empty()

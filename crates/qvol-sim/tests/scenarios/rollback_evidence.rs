@@ -612,3 +612,57 @@ fn a_reverted_machine_waits_for_a_voter_that_is_three_seconds_late() {
         assert_eq!(cluster.finish_read(read), value);
     });
 }
+
+/// Leaves X only on A, which has no power, and starts B and C. B's machine is reverted if `is_reverted`.
+fn start_majority_without_holder(cluster: &mut Cluster, is_reverted: bool) -> Value {
+    let client = cluster.attach_writer(A);
+    cluster.cut_power(C);
+    let snapshot = cluster.take_snapshot(B).unwrap();
+    let value = cluster.write(client, X);
+    cluster.remove_client(client);
+    cluster.run_for(from_millis(1500));
+    cluster.list_nodes().for_each(|node| cluster.cut_power(node));
+    if is_reverted {
+        cluster.restore_snapshot(snapshot);
+    }
+    cluster.start_node(C);
+    cluster.run_for(TIMEOUT);
+    cluster.start_node(B);
+    value
+}
+
+#[test]
+fn a_reverted_machine_waits_minutes_for_a_voter_while_no_client_needs_the_volume() {
+    run_scenario(|cluster| {
+        let value = start_majority_without_holder(cluster, true);
+        cluster.run_for(from_millis(120_000));
+        cluster.start_node(A);
+        cluster.run_for(from_millis(1000));
+        assert_eq!(cluster.read_via(C, X), value);
+    });
+}
+
+#[test]
+fn a_client_ends_the_wait_for_a_voter_even_if_it_cannot_reach_the_rebooted_host() {
+    run_scenario(|cluster| {
+        let value = start_majority_without_holder(cluster, false);
+        cluster.partition(&[D], &[B]);
+        cluster.start_node(D);
+        cluster.run_for(from_millis(20_000));
+        let started_at = cluster.get_time();
+        let reader = cluster.add_pinned_client(D, VOLUME);
+        assert_eq!(cluster.read(reader, X), value);
+        assert!(cluster.get_time() - started_at < from_millis(2000));
+    });
+}
+
+#[test]
+fn the_wait_for_a_voter_ends_with_replace_delay() {
+    let settings = qvol_core::Settings { replace_delay: from_millis(30_000), ..Default::default() };
+    run_scenario_with(WorldOptions { settings, ..build_options() }, |cluster| {
+        start_majority_without_holder(cluster, false);
+        [D, E].into_iter().for_each(|node| cluster.start_node(node));
+        cluster.run_for(from_millis(90_000));
+        assert!(!cluster.list_voters().contains(&A));
+    });
+}

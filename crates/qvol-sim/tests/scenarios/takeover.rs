@@ -437,7 +437,7 @@ fn a_node_whose_own_election_is_refused_accepts_an_invitation() {
     run_scenario(|cluster| {
         cluster.intercept(Action::Drop, &[A], &[C], |it| matches!(it, Message::ToReplica(..)));
         let pre_votes = cluster.intercept(Action::Watch, &[C], &[B], |it| {
-            matches!(it, Message::ToReplica(_, ReplicaRequest::PreVote { handover_from: None }))
+            matches!(it, Message::ToReplica(_, ReplicaRequest::PreVote { handover_from: None, .. }))
         });
         cluster.run_until(from_millis(60_000), |world| !world.get_matches(pre_votes).is_empty());
         let client = cluster.connect(C);

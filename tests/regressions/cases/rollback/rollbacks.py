@@ -10,13 +10,19 @@ from harness.verdicts import check_promise, register_case
 
 
 @register_case(
-    "disk", "both_directories", "moved_socket", "machine", "machine_without_markers"
+    "disk",
+    "both_directories",
+    "moved_socket",
+    "machine",
+    "machine_without_markers",
+    "machine_without_client",
 )
 def rollback_while_holder_crashes(scope):
     """node3 is down. node1 and node2 crash just after a write, and node2 is rolled back.
 
-    Only the last two scopes reboot it. `machine` is the rollback that docs/guarantees.md shows to be
+    Only the last three scopes reboot it. `machine` is the rollback that docs/guarantees.md shows to be
     undetectable while node1 stays down. `machine_without_markers` follows the rule that avoids it.
+    In `machine_without_client`, nobody asks for the volume before node1 returns.
     `moved_socket` also changes `nbd_socket`.
     """
     cluster = DevCluster()
@@ -45,7 +51,11 @@ def rollback_while_holder_crashes(scope):
         cluster.config_path.write_text(config.replace("node2.sock", "moved.sock"))
         node.nbd_socket = node.nbd_socket.with_name("moved.sock")
     cluster.start_nodes("node2", "node3")
-    labels = [cluster.try_read_label("node2", timeout=12)]
+    if scope == "machine_without_client":
+        time.sleep(10)
+        labels = ["timeout"]
+    else:
+        labels = [cluster.try_read_label("node2", timeout=12)]
     check_promise(labels != ["old"], "without node1, the block 'new' reads as 'old'")
     cluster.start_nodes("node1")
     time.sleep(10)

@@ -10,8 +10,8 @@ use std::{
 use super::{history::DiskRestart, verdict::disqualify_lost_cohorts};
 use crate::shard::{acceptor::Replica, context::Context, disk::Disk, replicas::Replicas};
 use crate::{
-    Endpoint, Member, Message, NodeId, Part, ReplicaId, SearchTarget, Slot, Storage, WitnessReport,
-    WitnessedStamp,
+    Endpoint, Member, Message, NodeId, Part, ReplicaId, ReplicaReply, ReplicaRequest, SearchTarget,
+    Slot, Storage, WitnessReport, WitnessedStamp,
     flow::Backoff,
     timing::{LEASE_INTERVAL, from_millis},
 };
@@ -20,7 +20,11 @@ use crate::{
 const STARTUP_WAIT: Duration = from_millis(500);
 /// How long a voter waits for its volume's other voters if its machine may have been reverted. It
 /// keeps a majority's return within its target of 5 s, and leaves a starved host slack for the promised 10 s.
+/// If no client needs the volume, the wait lasts until `replace_delay`, which gives up on a host anyway.
 const VOTER_WAIT: Duration = Duration::from_secs(4);
+/// From then on, a voter that waits refuses pre-votes instead of ignoring them. That ends the other
+/// hosts' own queries for the volume, early enough for them to expire by [`VOTER_WAIT`].
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// A peer that is silent for this long may have moved a volume to other hosts, so all are asked.
 const SEARCH_DELAY: Duration = from_millis(100);
 /// Beyond these, a held request is dropped and its sender retries.
@@ -43,7 +47,7 @@ pub(crate) struct RollbackCheck {
     requests: Vec<NodeId>,
     /// Peers that the start still waits for. No replica answers until this is empty.
     awaited: BTreeSet<NodeId>,
-    /// The voters that have not reported yet, until [`VOTER_WAIT`]. Each delays only its own volumes.
+    /// The voters that have not reported yet, see [`VOTER_WAIT`]. Each delays only its own volumes.
     awaited_voters: BTreeSet<Endpoint>,
     /// What to search witnesses of, until that search has started.
     restart: Option<DiskRestart>,
@@ -60,11 +64,22 @@ impl RollbackCheck {
         Self { awaited, awaited_voters, restart, ..Self::default() }
     }
 
-    /// Whether the replica `id` must not answer yet, since a silent voter may have a write that it has lost.
-    pub fn awaits_voter(&self, replicas: &Replicas, id: ReplicaId) -> bool {
+    /// Whether the replica `id` must not obey `request` yet, since a silent voter may have a write that it has lost.
+    pub fn awaits_voter(
+        &self,
+        context: &Context,
+        replicas: &Replicas,
+        id: ReplicaId,
+        request: &ReplicaRequest,
+    ) -> bool {
         !self.awaited_voters.is_empty()
+            && (context.now < VOTER_WAIT
+                || matches!(request, ReplicaRequest::PreVote { is_idle: true, .. }))
             && replicas.get(&id).is_some_and(|replica| {
-                replica.list_witnessing_voters().any(|it| self.awaited_voters.contains(&it.into()))
+                (context.now < VOTER_WAIT || !replica.lease.has_served())
+                    && replica
+                        .list_witnessing_voters()
+                        .any(|it| self.awaited_voters.contains(&it.into()))
             })
     }
 
@@ -139,10 +154,12 @@ impl RollbackCheck {
         if context.now >= STARTUP_WAIT {
             self.awaited.clear();
         }
-        if context.now >= VOTER_WAIT {
+        if context.now >= VOTER_WAIT.max(context.settings.replace_delay) {
             self.awaited_voters.clear();
         }
-        let voters = self.awaited_voters.iter().map(|voter| voter.node);
+        // A voter that returns later sends its own heartbeats.
+        let voters =
+            self.awaited_voters.iter().filter(|_| context.now < VOTER_WAIT).map(|voter| voter.node);
         for node in BTreeSet::from_iter(voters.chain(self.awaited.iter().copied())) {
             self.ask_witness(context, node);
         }
@@ -169,6 +186,18 @@ impl RollbackCheck {
 }
 
 impl Replica {
+    /// Returns the answer to `request` while this replica waits for another voter.
+    pub fn build_waiting_reply(
+        &self,
+        context: &Context,
+        request: &ReplicaRequest,
+    ) -> Option<ReplicaReply> {
+        let is_refused =
+            context.now >= REFUSAL_DELAY && matches!(request, ReplicaRequest::PreVote { .. });
+        let config = self.record.config.clone().filter(|_| is_refused)?;
+        Some(ReplicaReply::PreVote { is_granted: false, promised: self.record.promised, config })
+    }
+
     /// Returns the other voters, if this one has a vote that a rollback may have affected.
     pub fn list_witnessing_voters(&self) -> impl Iterator<Item = Member> {
         let has_vote = self.is_intact() && self.doubt.may_be_rolled_back();

@@ -49,8 +49,8 @@ beside other such clusters. The rate is that of seconds 2 to 4 of the fault. Eve
 | Queued at 8 Mbit/s | 16%, on another machine | 14 | 207 ms | 372 ms | 96% |
 | 5% loss on all paths of the controller's host | 63% | 15 | 212 ms | **649 ms** | 94% |
 
-Three of these 149 waits miss the target: 536 and 542 ms after the cut, and the 649 ms. They were not traced. The first two fit the
-500 ms retransmission, as if the peer had sent a reply on its old connection just before it adopted the new route.
+Three of these 149 waits miss the target: 536 and 542 ms after the cut, and the 649 ms. The first two fit
+[a bug that was found later](bugs/change-of-route-loses-writes-in-flight.md).
 
 Simulator, random defects with a working route left: a guest on a host never waited over 500 ms. On a standalone frontend, 36 of 6,000 seeds
 did, at most 1.35 s, and none of 25,000 more exceeded 2 s. In most of them no route carries large messages between it and its controller. If its own kernel sees no loss, three failed
@@ -101,4 +101,15 @@ One run each, on a machine with a load average of 70 to 220. *Stopped* is for 15
 | Changes of route in those 25 s | 96 | 0 |
 | Status reports `path_failing` | 16 of 16 times | 0 of 17 |
 
-The parts were not measured apart. The faults of the first table cost 52 to 322 ms on that machine, and the relay's pause 383 ms.
+The parts were not measured apart. Real faults cost what they did. The guest's longest wait, with both builds side by side on that machine:
+
+| The guest's node and both other members | Runs of each | Before | After |
+|---|---|---|---|
+| Are cut: median | 20 | 229 ms | 219 ms |
+| Lose large frames: median | 6 | 246 ms | 243 ms |
+| Are in two halves of 20 hosts, which one host joins | 1 | 644 ms | 186 ms |
+| Are cut, as are 16 of the 17 possible relays | 1 | 670 ms | 289 ms |
+| Lose large frames, and the members are stopped for 60% of the time | 1 | 466 ms | 425 ms |
+| Are cut, and the members or the node run 011c162 | 3 | | 191 to 284 ms |
+
+The helpers that have answered are the first relays of the trial, which explains the third and fourth rows. The simulator's phase of defective paths passed 10,000 seeds.

@@ -328,7 +328,16 @@ impl Links {
             self.seeds[seed].is_dialing = false;
         }
         if let Some(key) = connection.link {
+            let was_sender = self.peers.get_or_insert_link(key).sender == Some(index);
             self.detach_connection(index, key, error.is_some());
+            // The old route has lost what was in flight, even if the new one is already connected.
+            if was_sender
+                && matches!(error, Some(ConnectionError::Rerouted))
+                && self.peers.get_or_insert_link(key).sender.is_some()
+            {
+                self.report_link_change(key, false);
+                self.report_link_change(key, true);
+            }
             if connection.state == ConnectionState::Opening && error.is_some() {
                 self.report_failed_dial(key.peer.node, connection.route);
             }

@@ -113,3 +113,28 @@ fn late_hello_of_a_former_process_does_not_make_its_successor_a_duplicate() {
         });
     }
 }
+
+#[test]
+fn change_of_route_is_reported_although_the_peer_has_already_dialed_the_new_one() {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = (cluster.start_host("a"), cluster.start_host("b"));
+    a.learn_address(&b);
+    b.learn_address(&a);
+    let key = LinkKey { peer: b.id.into(), channel: Channel::Data };
+    // Both dial, and `a` accepts last.
+    let listener = a.links.listener.take();
+    b.links.send(a.id, build_data_message(1, 10));
+    run_until([&mut b], |[b]| b.get_connection_count() == 1);
+    deliver(&mut a, &mut b, 2);
+    a.links.listener = listener;
+    a.links.accept_connections();
+    run_until([&mut a, &mut b], |[a, _]| a.links.peers.get_or_insert_link(key).accepted.is_some());
+
+    let route = PeerRoute { version: 1, owner: Some(b.id), relay: Some(NodeId(1)) };
+    let accepted = a.links.peers.get_or_insert_link(key).accepted.unwrap();
+    a.links.connections[accepted].route = route;
+    a.events.clear();
+    a.links.merge_route(b.id, route);
+    run_until([&mut a], |[a]| a.has_link_up(b.id));
+    assert!(a.has_link_down(b.id));
+}

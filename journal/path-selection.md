@@ -112,4 +112,4 @@ The parts were not measured apart. Real faults cost what they did. The guest's l
 | Lose large frames, and the members are stopped for 60% of the time | 1 | 466 ms | 425 ms |
 | Are cut, and the members or the node run 011c162 | 3 | | 191 to 284 ms |
 
-The helpers that have answered are the first relays of the trial, which explains the third and fourth rows. The simulator's phase of defective paths passed 10,000 seeds.
+The helpers that have answered are the first relays of the trial, which probably explains the third and fourth rows. The simulator's phase of defective paths passed 10,000 seeds.

@@ -107,3 +107,11 @@ let it lag by seconds. When another member died, the next commit waited for that
 
 Such a member is now skipped at a lag of 0.5 s. The wait after the death is 0.39 s beside a slow link and 0.28 s beside a slow CPU. Without the rule, a variant of the scenario that also had a bulk backlog gave 3.6 and 1.25 s.
 A first version compared the lag only with the quorum's latency, and skipped members in four scenarios of plain saturation. So it also requires a prompt quorum and a nearly empty buffer.
+
+## A member that pauses repeatedly
+
+In the fleet, the slowest 1% of writes were far above the median. A single starved member does not explain that. In the simulator, one member paused for 150 ms of every 200, 20 of every 40, and 300 of every 1,800.
+The guest was on a member or on a fourth host, with 160 or 3,000 requests a second. Its p99 changed by under 0.04 ms, and its longest wait was 2.8 ms against 1.1, which fits one hedge.
+
+Real processes agreed at 800 writes a second for each volume, with the member's incoming packets stopped too: a p99 of 8 to 12 ms against 9 to 11 without the fault.
+At 3,000 a second the machine was too busy to tell, as the controls ranged from 15 to 133 ms. So nothing was changed. A guest's own starved machine, or two starved members, leave no work to skip.

@@ -6,7 +6,6 @@
 
 **Cause.** For each `CreateReplica`, `get_missing_bytes` in `shard/space.rs` visits all replicas, and hashes each learner's image id. All controllers ask at once and repeat, and the gateway forwards each repeat.
 
-**Open.** No fix was tried. Proposed: keep running totals of the reservations, bound a disk's learners, and forward no call that is still queued.
+**Fix.** A shard keeps running totals of its reservations and images. The gateway forwards a repeat only after the time that the queued calls need, and a dense host starts 512 replacements a second. See [dense hosts](../dense-hosts.md).
 
-**Test.** None, because it keeps several cores busy for minutes. To show it, run `qvol dev up --nodes 4 --set replace_delay=20s`, snapshot a volume as `base/golden`, and run
-`qvol volume clone base/golden vm --count 2000 --nodes node1,node2,node3`. Then kill node3, and watch `qvol status`.
+**Test.** `failover_and_replacement_onto_one_disk_have_a_flat_cost` in `qvol-core`.

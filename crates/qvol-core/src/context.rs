@@ -10,7 +10,7 @@ use crate::{
     discovery::peers::Peers,
     discovery::routes::Routes,
     discovery::search::Searches,
-    flow::{DeadlineQueue, PeerLatencies},
+    flow::{Backoff, DeadlineQueue, PeerLatencies},
     gateway::frontend::Suspicions,
     incident::Incidents,
     paths::PathFault,
@@ -77,8 +77,13 @@ pub(crate) struct Context {
     pub resuming_until: Duration,
     /// See [`crate::Gateway::is_overloaded`].
     pub is_overloaded: bool,
+    /// The host has so many replicas or controllers that their messages can queue for a long time.
+    pub is_dense: bool,
+    /// How many more automatic replacements may start before the next lease round.
+    pub replacement_budget: usize,
     /// The host is starting, and its links keep coming up.
     pub is_connecting: bool,
+    /// The host waits so long for a CPU that an election takes seconds.
     pub is_starved: bool,
     pub events: VecDeque<Event>,
     /// Messages to this gateway, which are handled within the same poll.
@@ -124,6 +129,8 @@ impl Context {
             is_restarting: false,
             resuming_until: Duration::ZERO,
             is_overloaded: false,
+            is_dense: false,
+            replacement_budget: usize::MAX,
             is_connecting: false,
             is_starved: false,
             events: VecDeque::new(),
@@ -193,6 +200,16 @@ impl Context {
     /// Whether replies are most likely late for lack of CPU. See `journal/restart-storm.md`.
     pub fn is_in_restart_storm(&self) -> bool {
         self.is_overloaded && self.is_starting()
+    }
+
+    /// Returns whether a request is due. On a dense host, an early repeat would only lengthen the queue in
+    /// which the first copy waits.
+    pub fn try_request(&self, backoff: &mut Backoff, max_interval: Duration) -> bool {
+        let is_due = backoff.try_attempt(self.now, max_interval);
+        if is_due && self.is_dense {
+            *backoff = Backoff::after(self.now, max_interval);
+        }
+        is_due
     }
 
     pub fn is_starting(&self) -> bool {

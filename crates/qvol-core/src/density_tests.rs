@@ -44,7 +44,8 @@ impl Cluster {
         let nodes = Vec::from_iter(cluster.hosts.iter().map(HostInfo::get_id));
         cluster.start_hosts(nodes.iter().map(|node| (*node, MemoryStorage::default())).collect());
         for first_index in (0..volume_count).step_by(200) {
-            let volumes = (first_index..first_index + 200).map(|it| VolumeId((it + 1) << 50));
+            let volumes = (first_index..first_index + 200)
+                .map(|it| VolumeId((it + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
             let creates = volumes.clone().flat_map(|volume| {
                 let (required_bytes, is_learner, image) = (0, false, None);
                 let call = HostCall::CreateReplica { volume, required_bytes, is_learner, image };
@@ -141,6 +142,10 @@ impl Cluster {
     }
 
     fn run_calls(&mut self, calls: impl Iterator<Item = (NodeId, HostCall)>) -> Vec<Reply> {
+        self.try_calls(calls).into_iter().map(Result::unwrap).collect()
+    }
+
+    fn try_calls(&mut self, calls: impl Iterator<Item = (NodeId, HostCall)>) -> Vec<CallResult> {
         let mut call_count = 0;
         for (node, call) in calls {
             let (gateway, _) = self.running.get_mut(&node).unwrap();
@@ -150,7 +155,7 @@ impl Cluster {
         while (self.results.len() as u64) < call_count {
             self.run_step();
         }
-        std::mem::take(&mut self.results).into_values().map(Result::unwrap).collect()
+        std::mem::take(&mut self.results).into_values().collect()
     }
 
     fn count_healthy_volumes(&mut self) -> u64 {
@@ -179,6 +184,24 @@ fn check_flat_cost(host_count: usize, duration: Duration, inject_fault: impl Fn(
     });
     let is_flat = small.into_iter().zip(large).all(|(small, large)| large <= 2 * small);
     assert!(is_flat, "[messages, visits] of a volume rose from {small:?} to {large:?}");
+}
+
+#[test]
+fn host_at_its_limit_refuses_a_new_volume_and_admits_a_learner() {
+    let mut cluster = Cluster::new(1, 0);
+    let node = cluster.hosts[0].get_id();
+    let build_call = |index, is_learner| {
+        let (volume, required_bytes, image) = (VolumeId(index), 0, None);
+        (node, HostCall::CreateReplica { volume, required_bytes, is_learner, image })
+    };
+    let results = cluster.try_calls((0..10_000).map(|index| build_call(index, false)));
+    assert!(results.iter().all(Result::is_ok));
+    cluster.run_for(Duration::from_secs(1));
+    let results =
+        cluster.try_calls([build_call(10_000, false), build_call(10_001, true)].into_iter());
+    let reason = "host host0 has reached its limit of 10000 replicas; add a host";
+    assert_eq!(results[0], Err(CallError::Refused(reason.to_owned())));
+    assert!(results[1].is_ok(), "{results:?}");
 }
 
 #[test]

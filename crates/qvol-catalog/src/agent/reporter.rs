@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use qvol_core::{CallError, CatalogCopy, HostInfo, VolumeId, VolumeTable, list_volume_changes};
+use qvol_core::{
+    CallError, CatalogCopy, HostInfo, HostStatus, VolumeId, VolumeTable, list_volume_changes,
+};
 
 use super::{context::Context, io::Failure, migration::migrate_drains};
 use crate::{Entry, Guard, Transaction, records::*};
@@ -22,6 +24,11 @@ const REREAD_INTERVAL: Duration = Duration::from_secs(60);
 /// Keeps two versions of a report within one transaction. The reconciler asks a host that reaches
 /// this many for the rest.
 pub(super) const MAX_REPORTED_VOLUME_COUNT: usize = 1000;
+
+/// Returns how often a background task may ask for `status`, so that it takes about 1% of a gateway.
+pub(super) fn get_min_poll_interval(status: &HostStatus) -> Duration {
+    Duration::from_millis(status.replicas.len() as u64)
+}
 
 #[derive(Default)]
 pub(super) struct Reporter {
@@ -70,6 +77,7 @@ impl Reporter {
         }
         self.next_check_time = now + CHECK_INTERVAL;
         let mut status = context.io.get_partial_status(context.node).await?;
+        self.next_check_time = now + CHECK_INTERVAL.max(get_min_poll_interval(&status));
         let is_partial = !status.has_all_disks();
         if is_partial {
             if status.uptime < DISK_OPEN_TIMEOUT || status.list_running_slots().next().is_none() {

@@ -1,9 +1,13 @@
 //! Finds a volume's members and controller by asking the nodes that last held it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use crate::{
-    Epoch, Location, NodeId, VolumeConfig, VolumeId, VolumeLocation,
+    Epoch, Location, NodeId, VolumeConfig, VolumeId, VolumeLocation, compute_name_hash,
     flow::Backoff,
     timing::{LEASE_INTERVAL, from_millis},
 };
@@ -53,6 +57,8 @@ impl Route {
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Routes {
     by_volume: BTreeMap<VolumeId, Route>,
+    /// Includes each route that has a config, with the hash of its name.
+    names: BTreeSet<(u32, VolumeId)>,
     /// The newest config that a controller has sent to this frontend, and when it last sent one. A
     /// route's config may lack the writer, which a recovery must fence.
     session_configs: BTreeMap<VolumeId, (Arc<VolumeConfig>, Duration)>,
@@ -68,6 +74,14 @@ impl Routes {
             .values()
             .filter(|route| !route.is_deleted)
             .filter_map(|route| route.config.as_ref())
+    }
+
+    /// Returns those of [`Self::get_configs`] that have `name`.
+    pub fn find_configs(&self, name: &str) -> impl Iterator<Item = &Arc<VolumeConfig>> {
+        let hash = compute_name_hash(name);
+        let keys = self.names.range((hash, VolumeId(0))..=(hash, VolumeId(u64::MAX)));
+        let routes = keys.filter_map(|(_, volume)| self.get(*volume)).filter(|it| !it.is_deleted);
+        routes.filter_map(|route| route.config.as_ref()).filter(move |config| config.name == name)
     }
 
     pub fn get_newest_config(&self, volume: VolumeId) -> Option<&Arc<VolumeConfig>> {
@@ -109,6 +123,7 @@ impl Routes {
         let mut is_news = route.config.as_ref().is_none_or(|known| known.version < config.version);
         if is_news {
             route.config = Some(config.clone());
+            self.names.insert((compute_name_hash(&config.name), config.volume));
             route.is_deleted &= config.is_deleted;
             route.nodes = VolumeLocation::from(&**config).nodes;
             route.backoff.reset();
@@ -135,7 +150,11 @@ impl Routes {
     }
 
     pub fn remove_idle(&mut self, now: Duration) {
+        let route_count = self.by_volume.len();
         self.by_volume.retain(|_, route| now < route.used_at + IDLE_TIMEOUT);
+        if self.by_volume.len() < route_count {
+            self.names.retain(|(_, volume)| self.by_volume.contains_key(volume));
+        }
         self.session_configs.retain(|volume, (_, at)| {
             now < *at + IDLE_TIMEOUT || self.by_volume.contains_key(volume)
         });

@@ -92,20 +92,14 @@ impl Gateway {
     }
 
     fn answer_broadcasts(&mut self, batch: &[Arc<Broadcast>]) {
-        if batch.iter().all(|broadcast| broadcast.targets.is_empty()) {
-            return;
-        }
-        let names =
-            self.list_own_configs().map(|it| (SearchTarget::from_name(&it.name), it.volume));
-        let names = BTreeSet::from_iter(names);
         for broadcast in batch {
             // Whether each volume was found by its name.
             let mut volumes = BTreeMap::new();
             for &target in &broadcast.targets {
-                let range = (target, VolumeId(0))..=(target, VolumeId(u64::MAX));
-                volumes.extend(names.range(range).map(|(_, volume)| (*volume, true)));
                 match target {
-                    SearchTarget::Name(_) => {}
+                    SearchTarget::Name(hash) => {
+                        volumes.extend(self.find_configs_by_hash(hash).map(|it| (it.volume, true)))
+                    }
                     SearchTarget::Witnesses(restart) => {
                         let stamps = self.witnesses.get(broadcast.origin);
                         let mut own = stamps.iter().filter(|it| it.slot == restart.slot);

@@ -148,7 +148,7 @@ impl Candidate {
             }
             Phase::Prepare { .. } => (ReplicaRequest::Prepare, RETRANSMIT_INTERVAL),
         };
-        if self.is_refused || !self.backoff.try_attempt(context.now, max_interval) {
+        if self.is_refused || !context.try_request(&mut self.backoff, max_interval) {
             return;
         }
         // In a long outage, the ticks retransmit for all volumes at once.

@@ -16,10 +16,12 @@ const MAX_CANDIDATE_COUNT: usize = 1 << 16;
 /// With this many elections running, no other starts unless its volume is awaited.
 const WINDOW: usize = 256;
 const AWAITED_WINDOW: usize = 4 * WINDOW;
-/// So many volumes get their turn in a tick, even if the window is full.
+/// So many volumes get their turn in a tick, even if the window is full. Their candidates then only repeat or end.
 const MIN_TURN_COUNT: usize = 16;
-/// An election leaves the window after this long, because it may lack a quorum.
-const RUNNING_TIMEOUT: Duration = RETRANSMIT_INTERVAL;
+/// An election leaves the window after this long, because it may lack a quorum. One that has won its
+/// pre-vote is most likely only late.
+const PRE_VOTE_TIMEOUT: Duration = RETRANSMIT_INTERVAL;
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
 /// A node that still needs the volume asks again within this time.
 const AWAITED_TIMEOUT: Duration = LEASE_INTERVAL.saturating_mul(8);
 
@@ -63,9 +65,12 @@ impl Gateway {
         self.expire_deferred_elections();
         let Self { elections, context, candidates, controllers, .. } = self;
         elections.running.retain(|volume, started_at| {
-            context.get_elapsed(*started_at) < RUNNING_TIMEOUT
-                && (candidates.contains_key(volume)
-                    || controllers.get(volume).is_some_and(|it| !it.is_serving()))
+            let timeout = match candidates.get(volume) {
+                Some(candidate) if candidate.get_epoch().number == 0 => PRE_VOTE_TIMEOUT,
+                None if controllers.get(volume).is_none_or(|it| it.is_serving()) => return false,
+                _ => TAKEOVER_TIMEOUT,
+            };
+            context.get_elapsed(*started_at) < timeout
         });
         elections.awaited.retain(|_, asked_at| context.get_elapsed(*asked_at) < AWAITED_TIMEOUT);
         for volume in
@@ -80,7 +85,7 @@ impl Gateway {
                 break;
             };
             first_volume.get_or_insert(volume);
-            self.advance_election(volume, true);
+            self.advance_election(volume, self.elections.has_room(volume));
         }
     }
 

@@ -99,10 +99,9 @@ impl Gateway {
                 scope,
                 MAX_PAGE_CONFIG_COUNT + 1,
             ),
-            attachments: (self.frontend.list_statuses(context).into_iter())
-                .filter(|attachment| {
-                    attachment.volume >= first_volume && scope.includes(&attachment.name)
-                })
+            attachments: (self.frontend.list_statuses(context, first_volume))
+                .filter(|attachment| scope.includes(&attachment.name))
+                .take(MAX_PAGE_CONFIG_COUNT + 1)
                 .collect(),
             deleted_volumes: self.shards.list_deleted_volumes(
                 first_volume,

@@ -312,6 +312,11 @@ impl LocalShards {
         self.list_views().flat_map(move |(_, view)| view.replicas.find_by_volume(volume))
     }
 
+    /// Includes the pending ones.
+    pub fn count_replicas(&self) -> usize {
+        self.list_views().map(|(_, view)| view.replicas.len()).sum()
+    }
+
     pub fn has_replica(&self, volume: VolumeId) -> bool {
         self.find_summaries(volume).next().is_some()
     }
@@ -333,6 +338,11 @@ impl LocalShards {
     pub fn find_by_name_hash(&self, name_hash: u32) -> impl Iterator<Item = &ReplicaStatus> {
         let views = self.list_views();
         views.flat_map(move |(_, it)| it.replicas.find_by_name_hash(name_hash)).map(|it| &it.status)
+    }
+
+    pub fn find_configs_by_name(&self, name: &str) -> impl Iterator<Item = &Arc<VolumeConfig>> {
+        let statuses = self.find_by_name_hash(crate::compute_name_hash(name));
+        statuses.filter_map(|it| it.config.as_ref()).filter(move |config| config.name == name)
     }
 
     /// Returns the members and the controllers of the replicas' configs, each once for a disk.

@@ -211,7 +211,8 @@ impl Gateway {
         }
         for selector in &selectors {
             let Some(lookup) = self.lookups.by_selector.get_mut(selector) else { continue };
-            let (configs, budget) = (self.shards.get_configs(), &mut self.lookups.query_budget);
+            let (configs, budget) =
+                (self.shards.find_configs_by_name(&selector.name), &mut self.lookups.query_budget);
             let (context, checks) = (&mut self.context, &mut self.name_checks);
             let graph = &self.broadcast_graph;
             let Some(result) = lookup.resolution.advance(context, configs, budget, checks, graph)

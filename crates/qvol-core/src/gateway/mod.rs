@@ -51,7 +51,7 @@ use crate::{
     CallResult, CatalogCopy, CertificateExpiry, Channel, ClientCheck, ClientId, ClientName,
     CloseKind, ClosedListener, ConnectionId, ConnectionNumber, Endpoint, HostInfo, Incident,
     IoError, IoReply, IoRequest, MachineId, Message, NodeId, NumberedConnection, OpenError,
-    OpenedVolume, Part, Refusal, Settings, Slot, SnapshotSelector, SnapshotState, VolumeId,
+    OpenedVolume, Part, Refusal, Reply, Settings, Slot, SnapshotSelector, SnapshotState, VolumeId,
     VolumeSelector, Weight,
     clock::Clock,
     context::Context,
@@ -140,7 +140,7 @@ pub struct Gateway {
     witnesses: Witnesses,
     controllers: BTreeMap<VolumeId, Controller>,
     dirty_controllers: BTreeSet<VolumeId>,
-    /// Includes each controller that is not idle.
+    /// Includes each controller that [needs every round](Controller::needs_every_round).
     active_controllers: BTreeSet<VolumeId>,
     /// Includes each controller, with the hash of its volume's name.
     controller_names: BTreeSet<(u32, VolumeId)>,
@@ -155,6 +155,8 @@ pub struct Gateway {
     creators: creators::Creators,
     store_queries: StoreQueries,
     calls: BTreeMap<u64, OutgoingCall>,
+    /// Of this host's own status. They wait for the next poll, which builds the next page.
+    own_pages: Vec<Message>,
     publications: publications::Publications,
     gossip: Gossip,
     broadcast_graph: BroadcastGraph,
@@ -210,6 +212,7 @@ impl Gateway {
             creators: BTreeMap::new(),
             store_queries: StoreQueries::default(),
             calls: BTreeMap::new(),
+            own_pages: Vec::new(),
             publications: Default::default(),
             gossip: Gossip::default(),
             broadcast_graph: BroadcastGraph::default(),
@@ -242,16 +245,28 @@ impl Gateway {
     }
 
     pub fn get_deadline(&self) -> Duration {
-        self.clock.to_uptime(self.get_next_tick().min(self.context.deadlines.get_next_deadline()))
+        if !self.own_pages.is_empty() {
+            return self.clock.get_uptime();
+        }
+        self.clock
+            .to_uptime(self.get_timer_deadline().min(self.context.deadlines.get_next_deadline()))
     }
 
     /// Runs the timers and everything that the inputs have unblocked, until nothing is left to do.
     pub fn poll(&mut self) {
         self.run_timers();
         self.run_deadlines();
+        for page in std::mem::take(&mut self.own_pages) {
+            self.handle_message(self.context.id.into(), page);
+        }
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
-                self.handle_message(self.context.id.into(), message);
+                match message {
+                    Message::CallReply { result: Ok(Reply::HostPage { .. }), .. } => {
+                        self.own_pages.push(message)
+                    }
+                    _ => self.handle_message(self.context.id.into(), message),
+                }
             }
             self.flush_roles();
             if self.context.loopback.is_empty() {
@@ -275,7 +290,7 @@ impl Gateway {
         while let Some(volume) = self.dirty_controllers.pop_first() {
             if let Some(controller) = self.controllers.get_mut(&volume) {
                 controller.flush(&mut self.context);
-                self.active_controllers.extend((!controller.is_idle()).then_some(volume));
+                self.active_controllers.extend(controller.needs_every_round().then_some(volume));
                 if controller.is_finished(&self.context) {
                     self.controllers.remove(&volume);
                 } else if !self.is_host() {
@@ -344,6 +359,13 @@ impl Gateway {
     fn notify_controllers(&mut self, node: NodeId, channel: Channel, is_up: bool) {
         for (volume, controller) in &mut self.controllers {
             let was_idle = controller.is_idle();
+            // The idle leases of a dense host outlast a change of its links.
+            if was_idle && self.timers.is_dense && channel == Channel::Control {
+                if is_up {
+                    controller.send_leases_to(&mut self.context, node);
+                }
+                continue;
+            }
             controller.handle_link_change(&mut self.context, node, channel, is_up);
             self.active_controllers.extend((was_idle && !controller.is_idle()).then_some(*volume));
         }

@@ -207,15 +207,12 @@ impl Gateway {
         checks: impl Iterator<Item = &'a NameCheck>,
     ) -> Vec<(&'a NameCheck, VolumeLocation, bool)> {
         let catalog = self.context.directory.get_catalog();
-        let mut own_configs = Vec::from_iter(self.list_own_configs());
-        own_configs.sort_unstable_by_key(|config| &config.name);
         let mut conflicts = Vec::new();
         for check in checks {
-            let start = own_configs.partition_point(|config| config.name < check.name);
-            let configs = own_configs[start..].iter().take_while(|it| it.name == check.name);
+            let configs = self.find_own_configs(&check.name);
             let others = configs.filter(|config| config.volume != check.volume);
             let held = others.flat_map(|config| {
-                std::iter::once(VolumeLocation::from(&***config)).chain(config.name_owner.clone())
+                std::iter::once(VolumeLocation::from(&**config)).chain(config.name_owner.clone())
             });
             let held = Vec::from_iter(held);
             let listed = catalog.list_locations(&check.name).filter(|it| it.volume != check.volume);

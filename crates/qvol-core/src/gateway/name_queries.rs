@@ -22,12 +22,6 @@ pub(super) struct StoreQueries {
 }
 
 impl Gateway {
-    /// Returns the configs of this node's controllers and replicas.
-    pub(super) fn list_own_configs(&self) -> impl Iterator<Item = &Arc<VolumeConfig>> {
-        let controlled = self.controllers.values().map(|controller| controller.get_config());
-        controlled.chain(self.shards.get_configs())
-    }
-
     /// Returns the configs of this node's controllers and replicas whose name has `name_hash`.
     pub(super) fn find_configs_by_hash(
         &self,

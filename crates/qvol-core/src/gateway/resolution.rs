@@ -209,7 +209,7 @@ impl Resolution {
         }
     }
 
-    /// `own_configs` are those of this node's replicas. Returns `Some` when the resolution is over.
+    /// `own_configs` are those of this node's replicas with the name. Returns `Some` when the resolution is over.
     pub fn advance<'a>(
         &mut self,
         context: &mut Context,
@@ -284,11 +284,11 @@ impl Resolution {
         let mut hints = Vec::from_iter(self.found.values().cloned());
         hints.extend(self.lookup.get_stored_location().cloned());
         hints.extend(context.directory.get_catalog().list_locations(name).cloned());
-        let mut configs = Vec::from_iter(own_configs.filter(|it| it.name == *name).cloned());
+        let mut configs = Vec::from_iter(own_configs.cloned());
         // A route outlives a volume whose replicas were all wiped, and only the store can say so.
         let has_store_answered = self.lookup.get_store_answer_time().is_some();
         let is_hinted = |volume| hints.iter().any(|hint| hint.volume == volume);
-        let remembered = context.routes.get_configs().filter(|config| config.name == *name);
+        let remembered = context.routes.find_configs(name);
         configs
             .extend(remembered.filter(|it| !has_store_answered || is_hinted(it.volume)).cloned());
         hints.extend(configs.iter().map(|config| VolumeLocation::from(&**config)));

@@ -13,6 +13,10 @@ use crate::{
 
 /// Further calls are dropped, and their callers repeat them.
 const MAX_CALL_COUNT: usize = 1 << 15;
+/// A host with this many replicas takes no new volume. See `docs/scale.md`.
+const MAX_REPLICA_COUNT: usize = 10_000;
+/// The rest is for rebuilds, and for moves between the host's disks.
+const MAX_REPLICA_COUNT_WITH_LEARNERS: usize = 12_000;
 /// Bounds the work of choosing a disk.
 const MAX_COUNTED_CALL_COUNT: usize = 256;
 /// More than a shard takes for a call. All repeated calls together come no faster than this.
@@ -77,7 +81,14 @@ impl ShardCalls {
                 let recent = self.by_token.values().rev().take(MAX_COUNTED_CALL_COUNT);
                 recent.filter(|it| it.unanswered.contains(&slot)).count()
             };
-            let unanswered = match choose_slots(context, shards, call, caller.slots, count_calls) {
+            let unanswered = match choose_slots(
+                context,
+                shards,
+                call,
+                caller.slots,
+                self.tokens.len(),
+                count_calls,
+            ) {
                 Ok(slots) if slots.is_empty() || self.tokens.len() >= MAX_CALL_COUNT => return,
                 Ok(slots) => slots,
                 Err(error) => return caller.send_result(context, Err(error)),
@@ -137,9 +148,10 @@ fn choose_slots(
     shards: &LocalShards,
     call: &HostCall,
     filter: SlotFilter,
+    call_count: usize,
     count_calls: impl Fn(Slot) -> usize,
 ) -> Result<BTreeSet<Slot>, CallError> {
-    let refuse = |reason| {
+    let refuse = |reason: &str| {
         let host = context.directory.get_host_name(context.id);
         Err(CallError::Refused(format!("host {host} {reason}")))
     };
@@ -159,6 +171,14 @@ fn choose_slots(
             let is_draining = context.directory.get_catalog().policy.is_draining(context.id);
             if pending.is_empty() && (context.is_stopping || is_draining) {
                 return refuse("is draining or stopping");
+            }
+            // The learners of a failed host come all at once, before a shard has published any.
+            let (count, limit) = match is_learner {
+                true => (shards.count_replicas() + call_count, MAX_REPLICA_COUNT_WITH_LEARNERS),
+                false => (shards.count_replicas(), MAX_REPLICA_COUNT),
+            };
+            if pending.is_empty() && count >= limit {
+                return refuse(&format!("has reached its limit of {limit} replicas; add a host"));
             }
             let best = disks.into_iter().max_by_key(|(slot, space, _, replica_count)| {
                 let available_bytes = space.get_available_bytes(*is_learner);

@@ -1,6 +1,13 @@
 //! The storage that a host's replicas share, with the replies that wait for it.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{VecDeque, hash_map::Entry},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use rustc_hash::FxHashMap;
 
 use super::{
     clones::CloneRead,
@@ -53,6 +60,14 @@ pub(super) enum AfterSync {
     },
     /// Only lets the marker advance.
     Publish,
+}
+
+impl AfterSync {
+    /// Returns the last entry that an acknowledgement names.
+    fn get_last_entry(&self) -> Option<(ReplicaId, LogIndex)> {
+        let Self::Ack { address, indexes, .. } = self else { return None };
+        Some((address.replica, indexes.last()?.end - 1))
+    }
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -110,6 +125,8 @@ pub(super) struct Disk<S> {
     pub reads: ReadQueue<QueryOwner>,
     is_start_durable: bool,
     sync_waiters: VecDeque<SyncWaiter>,
+    /// For each replica whose entries are among those: the number of such waiters, and the last entry.
+    queued_indexes: FxHashMap<ReplicaId, (usize, LogIndex)>,
     /// The position of the last witness record or probe that is not durable, and since when one has waited.
     watched_sync: Option<(WalPosition, Duration)>,
     pub has_failed_probe: bool,
@@ -136,6 +153,7 @@ impl<S: Storage> Disk<S> {
             reads: ReadQueue::default(),
             is_start_durable: false,
             sync_waiters: VecDeque::new(),
+            queued_indexes: FxHashMap::default(),
             watched_sync: None,
             has_failed_probe: false,
             is_pinned: false,
@@ -213,6 +231,10 @@ impl<S: Storage> Disk<S> {
         let (position, started_at) = (self.storage.request_sync(), context.now);
         let has_room = self.sync_waiters.len() < MAX_SYNC_WAITERS;
         if has_room {
+            if let Some((replica, index)) = action.get_last_entry() {
+                let (count, last_index) = self.queued_indexes.entry(replica).or_default();
+                (*count, *last_index) = (*count + 1, index);
+            }
             self.sync_waiters.push_back(SyncWaiter { position, started_at, voter, action });
         }
         has_room
@@ -228,6 +250,14 @@ impl<S: Storage> Disk<S> {
         let waiter =
             self.sync_waiters.pop_front_if(|waiter| waiter.position <= durable_position)?;
         self.is_start_durable = true;
+        if let Some((replica, _)) = waiter.action.get_last_entry()
+            && let Entry::Occupied(mut entry) = self.queued_indexes.entry(replica)
+        {
+            entry.get_mut().0 -= 1;
+            if entry.get().0 == 0 {
+                entry.remove();
+            }
+        }
         if let Some(cohort) = waiter.voter {
             self.finish_vote(cohort, waiter.position);
         }
@@ -271,14 +301,8 @@ impl<S: Storage> Disk<S> {
 
     /// Returns [`crate::ReplicaReport::queued_index`].
     pub fn find_queued_index(&self, context: &Context, replica: ReplicaId) -> Option<LogIndex> {
-        let get_last_index = |waiter: &SyncWaiter| match &waiter.action {
-            AfterSync::Ack { address, indexes, .. } if address.replica == replica => {
-                indexes.last().map(|range| range.end - 1)
-            }
-            _ => None,
-        };
         let held_index = self.writes.find_held_indexes(replica).map(|indexes| *indexes.end());
-        let index = held_index.or_else(|| self.sync_waiters.iter().rev().find_map(get_last_index));
+        let index = held_index.or_else(|| Some(self.queued_indexes.get(&replica)?.1));
         let timeout = STALL_TIMEOUT + 2 * self.writes.get_service_time();
         index.filter(|_| !self.lacks_progress(context, timeout))
     }

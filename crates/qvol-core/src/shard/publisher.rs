@@ -16,6 +16,10 @@ use crate::{
     timing::{HOUSEKEEPING_INTERVAL, LEASE_INTERVAL},
 };
 
+/// What the storage changes by itself, such as the allocated bytes, is published within the housekeeping
+/// interval. On a disk with many replicas, it is within this time for each of them.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(1);
+
 /// Holds what the gateway has been sent. The default sends the whole state next.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Publisher {
@@ -60,9 +64,10 @@ impl Publisher {
             replicas.expire_summaries();
         }
         let mut changed_replicas = Vec::new();
+        let max_age = HOUSEKEEPING_INTERVAL.max(REFRESH_INTERVAL * replicas.len() as u32);
         let mut deleted_replicas = replicas.publish_changes(context, disk, |replica| {
             let summary = summarize_replica(context, disk, replica, is_starting);
-            let expiry = get_summary_expiry(context, replica, &summary.status);
+            let expiry = get_summary_expiry(context, replica, &summary.status, max_age);
             changed_replicas.extend(self.find_change(summary));
             expiry
         });
@@ -123,10 +128,14 @@ impl Publisher {
 }
 
 /// Returns until when the summary of `replica` holds, unless the replica is accessed.
-fn get_summary_expiry(context: &Context, replica: &Replica, status: &ReplicaStatus) -> Duration {
-    // This bounds the age of what the storage changes by itself, such as the allocated bytes.
+fn get_summary_expiry(
+    context: &Context,
+    replica: &Replica,
+    status: &ReplicaStatus,
+    max_age: Duration,
+) -> Duration {
     let is_copying = status.resync.is_some() || status.import.is_some();
-    let max_age = if is_copying { LEASE_INTERVAL } else { HOUSEKEEPING_INTERVAL };
+    let max_age = if is_copying { max_age / 4 } else { max_age };
     replica.lease.find_next_change(context).min(context.now + max_age)
 }
 

@@ -14,7 +14,7 @@ use super::{
     layout::{DiskId, DiskLayout, FILL_PERCENT, Layout, LayoutBuilder},
     planner::{HIGH_FILL, PlannedMove, plan_moves},
 };
-use crate::agent::{context::Context, io::Failure};
+use crate::agent::{context::Context, io::Failure, reporter::get_min_poll_interval};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause after a survey, for each host in it, while moves run. It is five times as long otherwise.
@@ -56,18 +56,22 @@ pub(in crate::agent) async fn run_rebalancer(context: &Rc<Context>) {
     }
 }
 
+/// Also returns the least pause until the next survey.
 async fn survey_layout(
     context: &Context,
     catalog: &CatalogCopy,
     nodes: &BTreeSet<NodeId>,
-) -> Layout {
-    let mut builder = LayoutBuilder::default();
+) -> (Layout, Duration) {
+    let (mut builder, mut min_delay) = (LayoutBuilder::default(), Duration::ZERO);
     let calls = stream::iter(nodes).map(|node| context.io.get_partial_status(*node));
     let mut replies = calls.buffer_unordered(MAX_CONCURRENT_CALL_COUNT);
     while let Some(reply) = replies.next().await {
-        reply.iter().for_each(|status| builder.add_host(status));
+        if let Ok(status) = reply {
+            builder.add_host(&status);
+            min_delay = min_delay.max(get_min_poll_interval(&status));
+        }
     }
-    builder.build_layout(catalog)
+    (builder.build_layout(catalog), min_delay)
 }
 
 /// Returns the hosts to ask if a disk of this host is above `max_fill`, and otherwise none.
@@ -75,8 +79,10 @@ async fn sample_hosts(
     context: &Context,
     catalog: &CatalogCopy,
     max_fill: u64,
+    next_survey_time: &mut Duration,
 ) -> Result<BTreeSet<NodeId>, Failure> {
     let mut status = context.io.get_partial_status(context.node).await?;
+    *next_survey_time = context.io.get_time() + get_min_poll_interval(&status);
     if status.disks.values().all(|disk| DiskLayout::new(disk).get_fill() <= max_fill) {
         return Ok(BTreeSet::new());
     }
@@ -102,15 +108,17 @@ impl Rebalancer {
         }
         let is_store_down = context.io.health.borrow().is_unavailable();
         let is_global = !is_store_down && context.syncer.state.borrow().is_leader();
-        let nodes = match (is_global, is_store_down) {
-            (true, _) => catalog.hosts.keys().copied().collect(),
-            (false, true) => sample_hosts(context, &catalog, HIGH_FILL).await?,
-            (false, false) => sample_hosts(context, &catalog, URGENT_FILL).await?,
+        let nodes = match is_global {
+            true => catalog.hosts.keys().copied().collect(),
+            false => {
+                let max_fill = if is_store_down { HIGH_FILL } else { URGENT_FILL };
+                sample_hosts(context, &catalog, max_fill, &mut self.next_survey_time).await?
+            }
         };
         if nodes.is_empty() {
             return Ok(());
         }
-        let mut layout = survey_layout(context, &catalog, &nodes).await;
+        let (mut layout, min_delay) = survey_layout(context, &catalog, &nodes).await;
         self.exclude_failed_targets(&mut layout, context.io.get_time());
         let locations = BTreeMap::from_iter(layout.volumes.iter().map(|(&volume, it)| {
             (volume, VolumeLocation::new(volume, it.replicas.iter().map(|it| it.disk.0).collect()))
@@ -130,7 +138,7 @@ impl Rebalancer {
             self.start_moves(context, &moves, &locations).await;
         }
         let delay = SURVEY_DELAY_PER_HOST * nodes.len() as u32 * if is_idle { 5 } else { 1 };
-        self.next_survey_time = context.io.get_time() + delay;
+        self.next_survey_time = context.io.get_time() + delay.max(min_delay);
         Ok(())
     }
 

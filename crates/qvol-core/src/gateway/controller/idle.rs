@@ -4,11 +4,12 @@
 //! has the volume open. A member that is asked for the volume cuts its lease to the usual length.
 //!
 //! An overloaded host also uses them for the volumes that only its own clients use, since those
-//! clients fail with it.
+//! clients fail with it. A dense host uses them for every volume without work, even a degraded one.
+//! Otherwise a failed or late peer would multiply the leases of all its volumes by eight.
 
 use std::time::Duration;
 
-use super::replication::Replication;
+use super::{Controller, replication::Replication};
 use crate::{NodeId, context::Context, timing::RETRANSMIT_INTERVAL};
 
 /// How long a volume has to be without work.
@@ -20,11 +21,31 @@ pub(super) struct Activity {
     active_at: Duration,
     /// The host is overloaded, so a complete member gets idle leases even if the volume has work.
     prefers_idle_leases: bool,
+    is_host_dense: bool,
+}
+
+impl Controller {
+    pub fn set_host_dense(&mut self, is_dense: bool) {
+        self.activity.is_host_dense = is_dense;
+    }
+
+    /// Whether the controller needs more than the rounds of its idle leases.
+    pub fn needs_every_round(&self) -> bool {
+        !self.is_idle() || self.sessions.has_open() || self.calls.get_count() > 0
+    }
+
+    /// Lets the replicas of `node`, which may have restarted, know their controller.
+    pub fn send_leases_to(&self, context: &mut Context, node: NodeId) {
+        let followers = self.get_followers().iter().enumerate();
+        for (index, _) in followers.filter(|(_, follower)| follower.get_member().node == node) {
+            self.replication.send_lease(context, index);
+        }
+    }
 }
 
 impl Activity {
     pub fn new(now: Duration) -> Self {
-        Self { active_at: now, prefers_idle_leases: false }
+        Self { active_at: now, prefers_idle_leases: false, is_host_dense: false }
     }
 
     pub fn set_prefers_idle_leases(&mut self, prefers_idle_leases: bool) {
@@ -49,13 +70,14 @@ impl Activity {
         is_in_use: bool,
         is_idle_lease_due: impl Fn(NodeId) -> bool,
     ) {
-        if is_in_use || !is_settled(context, replication) {
+        if is_in_use || !(self.is_host_dense || is_settled(context, replication)) {
             self.record(replication, context.now);
         }
         let followers = replication.get_group().get_followers();
         // Only an answer since the last activity shows that a member is still there.
         let is_inactive = context.get_elapsed(self.active_at) >= IDLE_DELAY
-            && followers.iter().all(|follower| follower.get_heard_at() > Some(self.active_at));
+            && (self.is_host_dense
+                || followers.iter().all(|follower| follower.get_heard_at() > Some(self.active_at)));
         // Reports show whether a late commit is queued at the members.
         let may_idle_in_use = self.prefers_idle_leases
             && is_stable(context, replication)

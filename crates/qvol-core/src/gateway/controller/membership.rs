@@ -432,7 +432,7 @@ impl Membership {
         has_calls: bool,
     ) {
         let group = replication.get_group();
-        if context.now < self.retry_at {
+        if context.now < self.retry_at || context.replacement_budget == 0 {
             return;
         }
         let replacements = self.list_replacements(context, group);
@@ -451,6 +451,7 @@ impl Membership {
                     format!(", because {} {reason}", context.directory.get_host_name(member.node))
                 });
                 let cause = Some(cause.unwrap_or_default());
+                context.replacement_budget -= 1;
                 return self.start_allocation(context, replication, node, outgoing, cause, None);
             }
             // The lost replica itself may hold the space.

@@ -211,8 +211,12 @@ impl Frontend {
         self.sessions.get(&volume).map(Session::get_weight)
     }
 
-    pub fn list_statuses(&self, context: &Context) -> Vec<AttachmentStatus> {
-        let statuses = self.sessions.values().map(|session| session.build_status(context));
-        statuses.filter(|status| status.connection_count > 0).collect()
+    pub fn list_statuses(
+        &self,
+        context: &Context,
+        first_volume: VolumeId,
+    ) -> impl Iterator<Item = AttachmentStatus> {
+        let statuses = self.sessions.range(first_volume..).map(|(_, it)| it.build_status(context));
+        statuses.filter(|status| status.connection_count > 0)
     }
 }

@@ -551,7 +551,9 @@ impl Session {
         let Some(report) = self.last_report.clone() else { return };
         let is_urgent = report.has_requests() || self.status_at.is_none();
         if is_report_due
-            || (is_urgent && self.report_backoff.try_attempt(context.now, LEASE_INTERVAL))
+            || (is_urgent
+                && !context.is_dense
+                && self.report_backoff.try_attempt(context.now, LEASE_INTERVAL))
         {
             self.send_report(context, report);
         }

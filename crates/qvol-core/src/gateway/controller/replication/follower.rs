@@ -180,9 +180,9 @@ impl Follower {
                 || is_within(context.latencies.get_failure_timeout(self.member)))
     }
 
-    /// Does not count the time in which no answer was due as silence.
+    /// Does not count the time in which no answer was due as silence, once after each answer.
     pub(super) fn set_idle(&mut self, is_idle: bool, now: Duration) {
-        if std::mem::replace(&mut self.is_idle, is_idle) && !is_idle {
+        if std::mem::replace(&mut self.is_idle, is_idle) && !is_idle && !self.is_heard_at_adjusted {
             self.heard_at = self.heard_at.map(|at| now.min(at + IDLE_LEASE_INTERVAL));
             self.is_heard_at_adjusted = true;
         }

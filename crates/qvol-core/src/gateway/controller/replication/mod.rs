@@ -299,7 +299,7 @@ impl Replication {
             if follower.get_config_version() < version
                 && !follower.is_lost()
                 && (!is_settled || follower.is_reachable(context))
-                && follower.config_backoff.try_attempt(context.now, RETRANSMIT_INTERVAL)
+                && context.try_request(&mut follower.config_backoff, RETRANSMIT_INTERVAL)
             {
                 let member = follower.get_member();
                 let request = ReplicaRequest::Configure(self.get_config().clone());

@@ -88,10 +88,12 @@ wholly in its socket" changes that. It is reverted, because it was never measure
 | Tasks of 256 KiB | 722, 656, 644 | 5,130, 5,456, 5,599 | 40 |
 | That, and a payload is decoded as a slice of its frame | 672, 661, 654 | 5,390, 5,404, 5,503 | 40 |
 | The slices, and a second thread only for a backlog of 1 MiB | 606, 588, 600 | 5,304, 5,567, 5,483 | 36 |
-| The slices, and **tasks of 768 KiB** | 742, 682, 701 | 4,678, 4,996, 4,946 | 26 |
+| The slices, and tasks of 768 KiB | 742, 682, 701 | 4,678, 4,996, 4,946 | 26 |
 
 So the cost was the wake-ups for each task. The slices save a copy that is 3% of the profile, but no run resolved that, and they needed a thread-local variable, so they were dropped.
-A light guest's message would wait about 0.4 ms longer for a large task. So a connection uses those only after 100 ms without a small message. That condition was added after these runs.
+
+The large tasks were dropped too, so **a large write still takes about 11% more CPU than in 0.2.0**, at a 16% higher rate. The commit "Give I/O threads larger batches without a light guest" has them, for connections without small messages.
+With it, `host-large-write` on a busy machine resynced healthy members in 4 of 5 runs, by up to 290 MB, against none of 5 alternating runs with small tasks. Why those members were skipped was not traced.
 
 The first machine also ran `benchmarks/isolation --rows large-reads --nodes 3 --seconds 3`, because 011c162 had once read at 55% of 0.2.0's rate there. No loss is left:
 2,612, 2,667 and 2,445 MiB/s for 0.2.0, and 2,289, 2,667 and 2,776 now. The light guests' p99 was 6.5, 6.0 and 5.7 ms, and 8.7, 6.0 and 5.9.

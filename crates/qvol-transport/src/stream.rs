@@ -14,7 +14,6 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream, unix::SourceFd};
-use qvol_core::flow::MAX_LIGHT_BYTES;
 use qvol_core::paths::{PrecheckReply, PrecheckRequest};
 use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
@@ -34,11 +33,6 @@ use crate::{
 
 /// One write system call takes messages until it has this many bytes, which fit the L2 cache.
 const WRITE_BATCH_BYTES: usize = 256 << 10;
-/// Each task costs wake-ups, so its batch is this large while no light guest would wait for it. See
-/// `journal/io-threads.md`.
-const BULK_TASK_BYTES: usize = 3 * WRITE_BATCH_BYTES;
-/// A connection counts as a light guest's for this long after a small message.
-const LIGHT_TIMEOUT: Duration = Duration::from_millis(100);
 /// Writing less takes about as long as passing it to an I/O thread.
 const MIN_TASK_BYTES: usize = 8 << 10;
 
@@ -69,8 +63,6 @@ struct Session {
     has_received_hello: bool,
     window: SendWindow,
     unanswered_ping_count: usize,
-    /// When the last message of at most [`MAX_LIGHT_BYTES`] was sent.
-    small_message_time: Option<Instant>,
 }
 
 /// What a batch of frames has left to do.
@@ -323,7 +315,7 @@ impl Stream {
         let session = self.session.as_deref_mut().ok_or(rustls::Error::HandshakeNotComplete)?;
         let mut key_update = Vec::new();
         session.records.prepare_send_key(&mut key_update)?;
-        let batch_bytes = session.collect_batch(pop_message, frames, io_threads.is_some(), now);
+        let batch_bytes = session.collect_batch(pop_message, frames, now);
         let mut key = session.records.send_key.take().ok_or(rustls::Error::EncryptError)?;
         let Some(io_threads) = io_threads.filter(|_| batch_bytes >= MIN_TASK_BYTES) else {
             let result = write_batch(&self.socket, &mut key, &key_update, frames);
@@ -405,7 +397,6 @@ impl Stream {
                 has_received_hello: false,
                 window: SendWindow::default(),
                 unanswered_ping_count: 0,
-                small_message_time: None,
             }));
             if has_legacy_server {
                 return Err(ConnectionError::LegacyVersion);
@@ -435,30 +426,21 @@ fn write_batch(
 }
 
 impl Session {
-    fn get_batch_limit(&self, has_io_threads: bool, now: Instant) -> usize {
-        let is_bulk = || self.small_message_time.is_none_or(|time| now >= time + LIGHT_TIMEOUT);
-        if has_io_threads && is_bulk() { BULK_TASK_BYTES } else { WRITE_BATCH_BYTES }
-    }
-
     /// Appends the next batch to `frames`, and returns the estimated size of its messages.
     fn collect_batch(
         &mut self,
         mut pop_message: impl FnMut(bool) -> Option<(Envelope, usize)>,
         frames: &mut Vec<Frame>,
-        has_io_threads: bool,
         now: Instant,
     ) -> usize {
         if let ping_count @ 1.. = mem::take(&mut self.unanswered_ping_count) {
             frames.push(Frame::Pong { ping_count });
         }
         let mut batch_bytes = 0;
-        while batch_bytes < self.get_batch_limit(has_io_threads, now)
+        while batch_bytes < WRITE_BATCH_BYTES
             && let Some((envelope, bytes)) = pop_message(self.window.is_open())
         {
             batch_bytes += bytes;
-            if bytes <= MAX_LIGHT_BYTES {
-                self.small_message_time = Some(now);
-            }
             frames.push(Frame::Message(envelope));
             if self.window.record_message(bytes as u64, now) {
                 frames.push(Frame::Ping);

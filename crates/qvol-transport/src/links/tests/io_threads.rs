@@ -47,26 +47,6 @@ fn tasks_and_direct_writes_keep_order_and_content() {
 }
 
 #[test]
-fn task_takes_several_large_messages_only_without_a_recent_small_one() {
-    for (seconds_since_small_message, expected_count) in [(0, 1), (2, 3)] {
-        let cluster = Cluster::new();
-        let (mut a, mut b) = start_saturated_pair(&cluster);
-        let index = start_task(&mut a, b.id, build_data_message(1, 16 << 10));
-        let now = a.links.now + Duration::from_secs(seconds_since_small_message);
-        run_until([&mut a, &mut b], |[a, _]| !a.links.connections[index].stream.is_blocked());
-        let (from, to, mut count) = (Part::Gateway, Part::Gateway, 0);
-        let pop_message = |_| {
-            count += 1;
-            let message = build_data_message(count, 256 << 10);
-            Some((Envelope { from, to, message, weight: <_>::default() }, 256 << 10))
-        };
-        let (stream, threads) = (&mut a.links.connections[index].stream, &mut a.links.io_threads);
-        stream.write_messages(pop_message, &mut Vec::new(), Some(threads), now).unwrap();
-        assert_eq!(count, expected_count);
-    }
-}
-
-#[test]
 fn echo_waits_for_the_task_and_is_answered() {
     let cluster = Cluster::new();
     let (mut a, mut b) = start_saturated_pair(&cluster);

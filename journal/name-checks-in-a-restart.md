@@ -45,7 +45,7 @@ The cache by itself, on a busy machine: decoding and encoding 600 broadcasts of 
 | Flooding one digest of the listings, and the names only if a host differs | Constant only while all caches are equal, which they are not in a fleet that creates volumes. Not built |
 | A home host for each name | A dial for each name, and a few silent hosts would hide a volume. Not built |
 | Flooding over the peers' links only | It would save 12 of 253 connections, and [a sparse fleet falls apart](finding-volumes.md#where-it-is). Not built |
-| An early check on a host that is not starting | After a partition heals, the replay can be slower than the election. So such a host still checks when the volume serves |
+| An early check on a host that is not starting | After a partition heals, the replay can be slower than the election. So such a host still checks when the volume serves. So does every host of a large cluster that has one of 0.3.0, which retains nothing |
 
 ## What stands in the way
 

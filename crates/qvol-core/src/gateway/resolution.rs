@@ -119,6 +119,12 @@ impl NameLookup {
     }
 }
 
+/// Whether a check also reaches the hosts that start after it. Those of 0.3.0 retain no broadcast.
+fn can_check_early(context: &Context) -> bool {
+    let mut hosts = context.directory.get_catalog().hosts.values();
+    !NameChecks::is_broadcast(context) || hosts.all(|host| !host.release.starts_with("0.3."))
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Resolution {
     selector: VolumeSelector,
@@ -365,6 +371,7 @@ impl Resolution {
             && context.directory.get_own_host().is_some()
             && let Some(volume) = self.check.map(|it| it.0).or(candidates.keys().next().copied())
             && self.needs_check(volume)
+            && (self.check.is_some() || can_check_early(context))
         {
             // Without the config's details, the hosts name more conflicts, and `has_other_owner` filters them.
             let config = context.routes.get(volume).and_then(|route| route.config.as_ref());

@@ -211,6 +211,27 @@ fn one_check_of_a_starting_host_reaches_the_hosts_that_start_later() {
 }
 
 #[test]
+fn no_check_is_broadcast_early_beside_a_host_that_would_not_retain_it() {
+    let mut cluster = Cluster::new(WorldOptions { host_count: 70, ..build_options() }, 16 * 4096);
+    cluster.wait_for_controller(A);
+    let mut host = cluster.get_host_status(9).host;
+    (host.release, host.version) = ("0.3.0".into(), host.version + 1);
+    [A, B, 9].into_iter().for_each(|node| cluster.crash(node));
+    cluster.run_for(from_millis(5000));
+    let hosts = std::collections::BTreeMap::from([(host.get_id(), host)]).into();
+    cluster.start_call(C, Call::SetCatalog(CatalogCopy { hosts, ..<_>::default() }));
+    let checks = cluster.intercept(Action::Watch, &[C], ANY, |message| {
+        matches!(message, Message::Broadcasts(it) if it.iter().any(|(it, _)| it.checks.is_some()))
+    });
+    let client = cluster.add_client(C, VOLUME);
+    cluster.run_for(from_millis(2000));
+    assert!(cluster.get_matches(checks).is_empty());
+    cluster.start_node(A);
+    cluster.run_until(from_millis(10_000), |world| world.is_connected(client));
+    assert!(!cluster.get_matches(checks).is_empty());
+}
+
+#[test]
 fn a_name_check_waits_for_no_host_whose_link_has_failed_and_asks_it_again_once_it_is_back() {
     let mut cluster = Cluster::new(WorldOptions { host_count: 8, ..build_options() }, 16 * 4096);
     cluster.wait_for_controller(A);

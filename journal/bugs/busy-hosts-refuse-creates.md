@@ -19,4 +19,4 @@ A host whose call timed out also had the rest of the batch refused. One that has
 | Before | 2.3 | 4.9 | 10.5 | 91, failed | Refused | Refused |
 | With indexed replicas, and these changes | 1.1 | 1.4 | 2.2 | 4.1 | 2.5 | 3.2 |
 
-**Tests.** `create_waits_for_hosts_that_answer_its_survey_late` and `batch_outlasts_a_host_that_is_too_slow_for_some_seconds` in `qvol-catalog`, and `dense_hosts.creates_on_healthy_hosts`.
+**Tests.** `create_waits_for_hosts_that_answer_its_survey_late`, `batch_finishes_beside_a_host_that_answers_every_survey_late` and `batch_outlasts_a_host_that_is_too_slow_for_some_seconds` in `qvol-catalog`, and `dense_hosts.creates_on_healthy_hosts`.

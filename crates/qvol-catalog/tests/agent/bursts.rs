@@ -39,6 +39,15 @@ fn batch_outlasts_a_host_that_is_too_slow_for_some_seconds() {
 }
 
 #[test]
+fn batch_finishes_beside_a_host_that_answers_every_survey_late() {
+    let mut cluster = Cluster::new(3);
+    cluster.run_for(from_secs(5));
+    cluster.message_delays.insert(2, from_secs(1));
+    cluster.reply_delays.insert(0, from_secs(1) / 10);
+    cluster.create_volumes(500);
+}
+
+#[test]
 fn batch_of_creates_merges_its_store_requests() {
     let mut cluster = Cluster::new(8);
     cluster.run_for(from_secs(5));

@@ -22,6 +22,16 @@ Concurrent batches were rejected by reasoning: they would multiply the load on a
 
 Each create also read its name's tombstones with a request of its own, and `surveyed` with another while two hosts were down. Simultaneous reads now share one request.
 
+## CPU
+
+48 real nodes and etcd created 4,096 volumes on one machine with a load average of about 70, three times each, alternately. The second row also has the hosts' indexed replicas.
+The machine was the limit there. With a load average of 45, these changes alone took 2.6 s.
+
+| Seconds | Wall time | CPU of all nodes | The creating node's gateway | Its catalog thread |
+|---|---|---|---|---|
+| Before | 7.3, 16.2, 11.5 | 34, 48, 46 | 2.1, 2.9, 2.9 | 1.5, 1.7, 1.9 |
+| After | 9.5, 8.3, 8.5 | 36, 36, 36 | 1.5, 1.6, 1.7 | 1.0, 1.1, 1.2 |
+
 ## Dense hosts
 
 Three busy hosts fell into a loop. A survey marked late hosts as unreachable, so creates failed, and each retry started another survey of every replica.
@@ -29,6 +39,8 @@ A create now waits for the late answers. A survey also serves for 1 ms for each 
 
 ## What stands in the way
 
+- No fleet has run these changes.
 - Five waits for the slowest host are 2 s in that model, and the creates take over two rounds of them.
+- One node makes every call. At the rate above, 9,000 volumes take its gateway 3.5 s and its catalog thread 2.4 s, with flat profiles. Less needs several nodes to share a batch.
 - Each host reads each new record, which is the 1 GB that etcd sent. That is unchanged. Passing the changes on between hosts would remove it.
 - The fleet's first batch took 3.3 s longer than the others. It includes a dial of every host, and was not traced.

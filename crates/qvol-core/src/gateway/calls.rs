@@ -1,6 +1,9 @@
 //! Carries administrative calls to their target, and answers those addressed to this host.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use super::{Gateway, lookup::Waiter, shard_calls::Caller};
 use crate::{
@@ -12,7 +15,7 @@ use crate::{
 const MAX_CALL_COUNT: usize = 1 << 15;
 
 #[derive(Clone, Debug, Hash)]
-pub(super) struct OutgoingCall {
+struct OutgoingCall {
     /// Set if the caller is a local shard.
     caller_slot: Option<Slot>,
     caller_token: u64,
@@ -25,9 +28,36 @@ pub(super) struct OutgoingCall {
     partial_status: Option<Box<HostStatus>>,
 }
 
-impl OutgoingCall {
-    pub fn is_to_volume(&self, volume: VolumeId) -> bool {
-        matches!(&self.call, Call::Volume(location, _) if location.volume == volume)
+/// A batch of creates has thousands in progress.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct OutgoingCalls {
+    by_token: BTreeMap<u64, OutgoingCall>,
+    /// The tokens of each [`Call::Volume`].
+    volume_tokens: BTreeSet<(VolumeId, u64)>,
+}
+
+impl OutgoingCalls {
+    pub fn contains_key(&self, token: &u64) -> bool {
+        self.by_token.contains_key(token)
+    }
+
+    pub fn list_volume_tokens(&self, volume: VolumeId) -> impl Iterator<Item = u64> {
+        self.volume_tokens.range((volume, 0)..=(volume, u64::MAX)).map(|(_, token)| *token)
+    }
+
+    fn insert(&mut self, token: u64, outgoing: OutgoingCall) {
+        if let Call::Volume(location, _) = &outgoing.call {
+            self.volume_tokens.insert((location.volume, token));
+        }
+        self.by_token.insert(token, outgoing);
+    }
+
+    fn remove(&mut self, token: &u64) -> Option<OutgoingCall> {
+        let outgoing = self.by_token.remove(token)?;
+        if let Call::Volume(location, _) = &outgoing.call {
+            self.volume_tokens.remove(&(location.volume, *token));
+        }
+        Some(outgoing)
     }
 }
 
@@ -64,7 +94,7 @@ impl Gateway {
                 self.answer_store_queries(answers);
                 Ok(Reply::Done)
             }
-            _ if self.calls.len() >= MAX_CALL_COUNT => {
+            _ if self.calls.by_token.len() >= MAX_CALL_COUNT => {
                 Err(CallError::Busy("the node has too many calls in progress".to_owned()))
             }
             _ => {
@@ -133,20 +163,16 @@ impl Gateway {
 
     /// Advances the calls to `volume`, or all calls.
     pub(super) fn advance_calls(&mut self, volume: Option<VolumeId>) {
-        let is_selected =
-            |outgoing: &OutgoingCall| volume.is_none_or(|it| outgoing.is_to_volume(it));
-        let tokens: Vec<u64> = self
-            .calls
-            .iter()
-            .filter(|(_, outgoing)| is_selected(outgoing))
-            .map(|(token, _)| *token)
-            .collect();
+        let tokens = match volume {
+            Some(volume) => Vec::from_iter(self.calls.list_volume_tokens(volume)),
+            None => Vec::from_iter(self.calls.by_token.keys().copied()),
+        };
         tokens.into_iter().for_each(|token| self.advance_call(token));
     }
 
     fn advance_call(&mut self, token: u64) {
         let context = &mut self.context;
-        let Some(outgoing) = self.calls.get_mut(&token) else { return };
+        let Some(outgoing) = self.calls.by_token.get_mut(&token) else { return };
         if context.now > outgoing.deadline {
             self.lookups
                 .remove_waiters(|waiter| matches!(waiter, Waiter::Call(other) if *other == token));

@@ -23,7 +23,8 @@ impl Gateway {
             && self.controllers.get(&volume).is_some_and(|controller| controller.is_serving())
         {
             self.creators.remove(&volume);
-            if creator != self.context.id || self.calls.values().any(|it| it.is_to_volume(volume)) {
+            if creator != self.context.id || self.calls.list_volume_tokens(volume).next().is_some()
+            {
                 self.send_location(creator, volume);
             }
         }

@@ -42,7 +42,7 @@ use std::{
 pub use self::disk_changes::DiskRequest;
 pub use self::restart::RestartToken;
 use self::{
-    calls::OutgoingCall, candidate::Candidate, controller::Controller, frontend::Frontend,
+    calls::OutgoingCalls, candidate::Candidate, controller::Controller, frontend::Frontend,
     gossip::Gossip, local_shards::LocalShards, lookup::Lookups, name_checks::NameChecks,
     name_queries::StoreQueries, shard_calls::ShardCalls, standalone_controllers::PublishedStatuses,
     timers::Timers,
@@ -154,7 +154,7 @@ pub struct Gateway {
     name_watches: name_watches::NameWatches,
     creators: creators::Creators,
     store_queries: StoreQueries,
-    calls: BTreeMap<u64, OutgoingCall>,
+    calls: OutgoingCalls,
     /// Of this host's own status. They wait for the next poll, which builds the next page.
     own_pages: Vec<Message>,
     publications: publications::Publications,
@@ -211,7 +211,7 @@ impl Gateway {
             name_watches: Default::default(),
             creators: BTreeMap::new(),
             store_queries: StoreQueries::default(),
-            calls: BTreeMap::new(),
+            calls: OutgoingCalls::default(),
             own_pages: Vec::new(),
             publications: Default::default(),
             gossip: Gossip::default(),

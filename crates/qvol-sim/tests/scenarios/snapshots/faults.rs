@@ -242,10 +242,13 @@ fn a_recovery_applies_the_revert_of_its_source_only_if_that_was_committed() {
         assert_eq!(cluster.read(reader, X), expected_value);
         cluster.run_for(from_millis(1000));
         [B, C].into_iter().for_each(|node| cluster.cut_power(node));
+        cluster.intercept(Action::Drop, &[D], &[A], match_request!(Configure(_)));
         cluster.start_node(A);
         cluster.run_for(TIMEOUT);
 
-        let expected = cluster.get_host_status(A).replicas[0].version;
+        let source = cluster.get_host_status(A).replicas.remove(0);
+        assert!(source.config.unwrap().snapshots.needs_release());
+        let expected = source.version;
         let config_host = Some(cluster.get_node_id(D));
         let hints = RecoveryHints { config_host, min_size_bytes: 0, allows_single_copy: false };
         let action = ReplicaAction::Recover { new_volume: VolumeId(7), hints };

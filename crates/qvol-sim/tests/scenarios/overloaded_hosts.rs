@@ -192,3 +192,22 @@ fn idle_host_with_many_peers_leaves_out_every_second_heartbeat() {
     let flags = Vec::from_iter(cluster.get_matches(rule).iter().map(|it| has_flag(&it.message)));
     assert_eq!(flags, [true; 4]);
 }
+
+#[test]
+fn starved_members_keep_waiting_for_the_last_controllers_host_after_a_restart() {
+    let options = WorldOptions { host_count: PEER_COUNT + 2, ..build_options() };
+    let mut cluster = Cluster::new(options, 16 * 4096);
+    cluster.create_volumes(4096, &Vec::from_iter((E..PEER_COUNT + 2).map(|it| vec![A, B, it])));
+    let client = cluster.attach_writer(D);
+    let value = cluster.write(client, X);
+    [A, B, C, D].into_iter().for_each(|node| cluster.cut_power(node));
+    let epoch_count = cluster.count_epochs(VOLUME);
+    for node in [A, B] {
+        cluster.start_node(node);
+        cluster.set_poll_time(node, Some(from_millis(200)));
+    }
+    cluster.run_for(from_millis(20_000));
+    assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+    // A client on another host ends the wait.
+    assert_eq!(cluster.read_via(E, X), value);
+}

@@ -22,4 +22,20 @@ On a simulated device that alone costs 34% of a short burst's rate, and 3% after
 The first suspect was that commits [wait for the marker's flush](bugs/foreign-flush-dropped-a-write-back.md). But a node makes that only every 2 s. One run had a switch for each suspect, and showed nothing:
 three clusters wrote enough to put the disk into [its slow state](storage-large-writes.md#the-runs-at-175-mibs), and every variant ranged from under 13,000 to over 23,000 uniform writes a second.
 
-The restart storm was not measured. A volume that needs a rebooted host beside a dead one [waits 4 s](bugs/reverted-machine-beats-late-voter.md), and a full export takes twice as long.
+## After the speed work
+
+The same command at c0319a91, on a VM whose disk varied more. That commit has the [earlier appends](appended-overwrites.md), and larger batches for the I/O threads, which were reverted later.
+
+| Load | 011c162 | c0319a91 | Median |
+|---|---|---|---|
+| Uniform 4 KiB writes a second | 49.6k, 64.4k, 44.8k | 43.6k, 54.6k, 69.3k | Within the range |
+| Zipf writes a second | 39.7k, 76.6k, 78.8k | 36.7k, 51.4k, 61.2k | **-33%**, within the range |
+| Their median latency, ms | 3.0, 2.7, 2.6 | 3.9, 3.7, 3.7 | **+38%** |
+| Zipf reads a second | 203k, 247k, 287k | 288k, 249k, 277k | Within the range |
+| 1 MiB writes a second | 653, 318, 659 | 686, 554, 573 | Within the range |
+| Median write at depth 1, µs | 383, 367, 383 | 330, 362, 358 | -7% |
+| CPU for a write at 2,000 a second, µs | 390, 345, 342 | 383, 382, 356 | Within the range |
+
+So this run neither shows nor excludes the loss in uniform writes. Zipf writes were slower in each pair, at about the same CPU. **That is still untraced.**
+
+A volume that needs a rebooted host beside a dead one [waits 4 s](bugs/reverted-machine-beats-late-voter.md), and a full export takes about twice as long. [The restart storm](restart-storm.md) has its own entry.

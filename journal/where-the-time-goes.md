@@ -125,3 +125,11 @@ which took 3.1 s to open its disk. The next two, at 3.8 and 3.7 s, were on ordin
 | The rolling upgrade | `ok-to-stop` refuses a host while a path between the other members of one of its volumes counts as failing. On this network many do, and for long: one pair was reported for 40 s. Whether those reports were true is not known | Most of 4,414 refusals name such a path, and they began with the first rack. The script starts a rack every 4 s, whereas the runbook waits for the previous one. The guests of a restarted host waited for 276 ms in the median, and 4.9 s at most |
 | `qvol status` under load | Pacing the survey halved the stall of the surveying host's guests, and made the command slower | 6.3 s, and a stall of 2.0 s |
 | The image's spread | Not profiled | 3.5 times one copy |
+
+## The third table
+
+The questions, which one machine cannot answer because it gives each node 5% of a core and no network:
+
+1. After a power loss of about 500 machines, how long do hosts wait now that each checks its names in one round, and a rebooted voter waits for the others?
+2. Do the prechecks end the false reports of failing paths on a network that is poor and on machines that are starved, and does a rolling restart then finish?
+3. Do `status`, a batch of creates and a burst of clones meet their targets at that size?

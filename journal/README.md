@@ -143,6 +143,7 @@ the [manual](../README.md#documentation) describes the present.
 - [The storm and the herd on one machine](one-machine-fleet.md)
 - [Less work in a restart of the whole fleet](restart-storm.md)
 - [Name checks and searches in a restart](name-checks-in-a-restart.md)
+- [Hosts with thousands of replicas](dense-hosts.md)
 - [The fleet on separate machines](separate-machines.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 

@@ -142,6 +142,7 @@ the [manual](../README.md#documentation) describes the present.
 - [The fleet simulation, and what it changed](fleet-simulation.md)
 - [The storm and the herd on one machine](one-machine-fleet.md)
 - [Less work in a restart of the whole fleet](restart-storm.md)
+- [Hosts with 10,000 replicas](dense-hosts.md)
 - [Name checks and searches in a restart](name-checks-in-a-restart.md)
 - [Hosts with thousands of replicas](dense-hosts.md)
 - [The fleet on separate machines](separate-machines.md)

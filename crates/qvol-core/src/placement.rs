@@ -9,6 +9,8 @@ use crate::{DiskMode, DiskSpace, DiskStatus, HostStatus, NodeId};
 pub const INDEPENDENT_SAMPLE_COUNT: usize = 2;
 /// For a caller that adds each of its choices to the loads before it makes the next.
 pub const COORDINATED_SAMPLE_COUNT: usize = 16;
+/// A host with this many replicas takes no new volume. See `docs/scale.md`.
+pub const MAX_HOST_REPLICA_COUNT: usize = 10_000;
 
 impl DiskSpace {
     /// Returns the free bytes that a new replica must leave: twice the reserve. A learner is about to

@@ -10,8 +10,8 @@ use std::{
 
 use futures::{StreamExt, lock::Mutex, stream};
 use qvol_core::{
-    CatalogCopy, ClusterPolicy, DiskLoad, HostInfo, HostStatus, Image, ImageId, NodeId,
-    PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeTable,
+    CatalogCopy, ClusterPolicy, DiskLoad, HostInfo, HostStatus, Image, ImageId,
+    MAX_HOST_REPLICA_COUNT, NodeId, PlacementCandidate, REPLICA_COUNT, VolumeId, VolumeTable,
 };
 
 use super::{
@@ -55,6 +55,7 @@ struct Observation {
     load: DiskLoad,
     /// What a new volume may take of the disk that has most.
     max_available_bytes: u64,
+    is_at_replica_limit: bool,
     /// Those with a whole copy on a disk that has room for a new volume.
     images: BTreeSet<ImageId>,
     refused_at: Option<Duration>,
@@ -73,6 +74,7 @@ impl Observation {
     fn is_eligible(&self, size_bytes: u64) -> bool {
         self.reachability == Reachability::Reachable
             && !self.is_draining
+            && !self.is_at_replica_limit
             && self.max_available_bytes >= get_required_bytes(size_bytes).max(1)
     }
 
@@ -247,6 +249,9 @@ impl Survey {
                 Some(observation) if observation.is_eligible(size_bytes) => continue,
                 None => "is unknown",
                 Some(observation) if observation.is_draining => "is draining",
+                Some(observation) if observation.is_at_replica_limit => {
+                    &format!("has reached its limit of {MAX_HOST_REPLICA_COUNT} replicas")
+                }
                 Some(observation) if observation.reachability == Reachability::Reachable => {
                     "is full"
                 }
@@ -259,9 +264,15 @@ impl Survey {
             REPLICA_COUNT => Ok(()),
             count => Err(format!(
                 "a volume needs {REPLICA_COUNT} hosts that are reachable, not draining and not \
-                 full{}, and {count} of the {} known hosts qualify",
+                 full{}, and {count} of the {} known hosts qualify{}",
                 if eligible.count() >= REPLICA_COUNT { crate::IMAGE_REQUIREMENT } else { "" },
-                self.hosts.len()
+                self.hosts.len(),
+                match self.hosts.values().filter(|it| it.is_at_replica_limit).count() {
+                    0 => String::new(),
+                    count => format!(
+                        "; {count} have reached the limit of {MAX_HOST_REPLICA_COUNT} replicas"
+                    ),
+                }
             )),
         }
     }
@@ -350,6 +361,9 @@ impl Survey {
             has_failed_call: false,
             answered_at: Some(now),
             load,
+            is_at_replica_limit: (status.replicas.len())
+                .max(status.disks.values().map(|disk| disk.replica_count).sum())
+                >= MAX_HOST_REPLICA_COUNT,
             max_available_bytes: status
                 .list_active_disks()
                 .map(|disk| disk.space.get_available_bytes(false))
@@ -472,6 +486,7 @@ impl Surveyor {
                 answered_at: None,
                 load: DiskLoad::default(),
                 max_available_bytes: 0,
+                is_at_replica_limit: false,
                 images: BTreeSet::new(),
                 refused_at: None,
                 has_new_replica: false,

@@ -7,15 +7,13 @@ use std::{
 
 use super::local_shards::LocalShards;
 use crate::{
-    CallError, CallResult, Endpoint, HostCall, Message, Reply, ShardState, Slot, SlotFilter,
-    VolumeId, context::Context, timing::RETRANSMIT_INTERVAL,
+    CallError, CallResult, Endpoint, HostCall, MAX_HOST_REPLICA_COUNT, Message, Reply, ShardState,
+    Slot, SlotFilter, VolumeId, context::Context, timing::RETRANSMIT_INTERVAL,
 };
 
 /// Further calls are dropped, and their callers repeat them.
 const MAX_CALL_COUNT: usize = 1 << 15;
-/// A host with this many replicas takes no new volume. See `docs/scale.md`.
-const MAX_REPLICA_COUNT: usize = 10_000;
-/// The rest is for rebuilds, and for moves between the host's disks.
+/// What exceeds [`MAX_HOST_REPLICA_COUNT`] is for rebuilds, and for moves between the host's disks.
 const MAX_REPLICA_COUNT_WITH_LEARNERS: usize = 12_000;
 /// Bounds the work of choosing a disk.
 const MAX_COUNTED_CALL_COUNT: usize = 256;
@@ -175,7 +173,7 @@ fn choose_slots(
             // The learners of a failed host come all at once, before a shard has published any.
             let (count, limit) = match is_learner {
                 true => (shards.count_replicas() + call_count, MAX_REPLICA_COUNT_WITH_LEARNERS),
-                false => (shards.count_replicas(), MAX_REPLICA_COUNT),
+                false => (shards.count_replicas(), MAX_HOST_REPLICA_COUNT),
             };
             if pending.is_empty() && count >= limit {
                 return refuse(&format!("has reached its limit of {limit} replicas; add a host"));

@@ -2,7 +2,7 @@
 
 **Problem.** With 3,000 replicas a host, elections after a restart never ended, and replacing 2,000 clones hung the target's disk. Each message and each tick visited all replicas.
 
-All figures are single runs with the data on tmpfs, on 32 cores with a load average of 50 to 200. A thread there got a third to a half of a core, so the counts and CPU times say more than the durations.
+Unless noted, the figures are single runs with the data on tmpfs, on 32 cores with a load average of 50 to 200. A thread there got a third to a half of a core, so the counts and CPU times say more than the durations.
 
 ## Steps
 
@@ -33,14 +33,22 @@ The catalog's reporter and its rebalancer each fetched the host's whole status e
 | 3,000 volumes, restart: 60 sampled volumes are writable | None in 10 s; 48 s of CPU a node | All in 2.0 s; 3 s of CPU a node |
 | 5,000 volumes, loss of the host with all controllers: 40 writes | Nine in ten timed out after 30 s (011c162) | 0.9 s |
 | 2,000 clones replaced onto one disk; a bystander's longest wait | None after 60 s; over 30 s (011c162) | 15 s; 0.16 s |
-| 10,000 volumes, loss of a host: 2,060 guests' writes | | 1.9 s |
+
+One large run of the final code had a load average of 20 to 50:
+
+| 10,000 replicas a host, 3,000 guests | |
+|---|---|
+| Restart: the guests have written | Half in 2.8 s, and all in 4.1 s |
+| All volumes are healthy | After 8 s, with 10,268 takeovers and 12 s of CPU a node |
+| Loss of a host: 2,060 guests have written | 0.8 s |
+| 10,000 rebuilds onto one disk; a bystander's longest wait | About 20 s after `replace_delay`; 0.1 s |
 
 ## What stands in the way
 
-- **A restart with 10,000 replicas and 3,000 guests missed the 10 s on that machine,** and was not run on an idle one. It took about 30 s of CPU a node, and no function has over a tenth of that.
+- **A restart with 10,000 replicas and 3,000 guests missed the 10 s at a load average of 80** (step 5). It then took about 30 s of CPU a node, and no function has over a tenth of that.
   Every volume still has its own election, with configs that are encoded for each message and stored twice as JSON.
-- An idle host with 10,000 controllers takes about 40% of a core and 300 MiB. One lease for all idle volumes of a host pair would remove most of that, and needs a new message.
-- `status` took 3 to 5 s, and then called the volumes of late hosts unknown.
+- An idle host with 10,000 controllers takes 35 to 50% of a core and 300 MiB. One lease for all idle volumes of a host pair would remove most of that, and needs a new message.
+- `status` takes 1 s. At the higher load it took 3 to 5 s, and then called the volumes of late hosts unknown.
 - A change of a link still visits all controllers. Some lists are scanned once a second, and a checkpoint stores all records.
 
-So a host refuses new volumes at 10,000 replicas.
+So a host refuses new volumes at 10,000 replicas. A create that meets the limit before its survey shows it stays pending, and names the limit after 90 s.

@@ -40,6 +40,9 @@ def rollback_while_holder_crashes(scope):
     cluster.signal_nodes(signal.SIGCONT, "node2")
     time.sleep(0.02)
     client.write_block(0, "new")
+    if scope == "machine_without_client":
+        # node1 stores node2's stamp within about a second.
+        time.sleep(2)
     cluster.kill_nodes("node2", "node1")
     client.close()
     revert_snapshot(snapshot, reboots=scope.startswith("machine"))

@@ -25,6 +25,10 @@ const VOTER_WAIT: Duration = Duration::from_secs(4);
 /// From then on, a voter that waits refuses pre-votes instead of ignoring them. That ends the other
 /// hosts' own queries for the volume, early enough for them to expire by [`VOTER_WAIT`].
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// A returning voter can grant a pre-vote, or ask for the volume, before it has reported. So a demand
+/// for a vote ends the wait only once it has lasted this long. It lapses after a gap of the timeout.
+const DEMAND_DELAY: Duration = from_millis(750);
+const DEMAND_TIMEOUT: Duration = Duration::from_secs(4);
 /// A peer that is silent for this long may have moved a volume to other hosts, so all are asked.
 const SEARCH_DELAY: Duration = from_millis(100);
 /// Beyond these, a held request is dropped and its sender retries.
@@ -49,6 +53,8 @@ pub(crate) struct RollbackCheck {
     awaited: BTreeSet<NodeId>,
     /// The voters that have not reported yet, see [`VOTER_WAIT`]. Each delays only its own volumes.
     awaited_voters: BTreeSet<Endpoint>,
+    /// When each waiting replica got its first and its last prepare, or pre-vote that was not idle.
+    demands: BTreeMap<ReplicaId, (Duration, Duration)>,
     /// What to search witnesses of, until that search has started.
     restart: Option<DiskRestart>,
     held: Vec<HeldRequest>,
@@ -66,21 +72,30 @@ impl RollbackCheck {
 
     /// Whether the replica `id` must not obey `request` yet, since a silent voter may have a write that it has lost.
     pub fn awaits_voter(
-        &self,
+        &mut self,
         context: &Context,
         replicas: &Replicas,
         id: ReplicaId,
         request: &ReplicaRequest,
     ) -> bool {
-        !self.awaited_voters.is_empty()
-            && (context.now < VOTER_WAIT
-                || matches!(request, ReplicaRequest::PreVote { is_idle: true, .. }))
-            && replicas.get(&id).is_some_and(|replica| {
-                (context.now < VOTER_WAIT || !replica.lease.has_served())
-                    && replica
-                        .list_witnessing_voters()
-                        .any(|it| self.awaited_voters.contains(&it.into()))
-            })
+        let replica = replicas.get(&id).filter(|_| !self.awaited_voters.is_empty());
+        let is_awaited = |voter: Member| self.awaited_voters.contains(&voter.into());
+        let Some(replica) = replica.filter(|it| it.list_witnessing_voters().any(is_awaited)) else {
+            return false;
+        };
+        let now = context.now;
+        let is_extended = match request {
+            ReplicaRequest::PreVote { is_idle: true, .. } => true,
+            ReplicaRequest::PreVote { .. } | ReplicaRequest::Prepare => {
+                let (first_at, last_at) = self.demands.entry(id).or_insert((now, now));
+                if now > std::mem::replace(last_at, now) + DEMAND_TIMEOUT {
+                    *first_at = now;
+                }
+                now < *first_at + DEMAND_DELAY
+            }
+            _ => false,
+        };
+        now < VOTER_WAIT || (is_extended && !replica.lease.has_served())
     }
 
     pub fn is_starting(&self) -> bool {
@@ -156,6 +171,7 @@ impl RollbackCheck {
         }
         if context.now >= VOTER_WAIT.max(context.settings.replace_delay) {
             self.awaited_voters.clear();
+            self.demands.clear();
         }
         // A voter that returns later sends its own heartbeats.
         let voters =

@@ -179,3 +179,29 @@ Three independent model-run reviews read them. The changes that are not listed o
 | `retain_replica_with_forgotten_version` | A fixed 10 s replaces the wait for the purge | Weaker: no range is forgotten beside a retained replica any more, so its two scenarios passed without `mask_unknown_version`. A unit test now covers that |
 | Two limits of 5 s for a returning majority | Raised to 7.5 s for a wait of 6 s | As strict again, with a wait of 4 s. `a_reverted_machine_waits_for_…` follows that wait, from 5 to 3 s |
 | `reconnections.proxy_keeps_old_connection` | Restored. It retries the handshake for 3 s, where the original tried once | Accepted, by reading. QEMU retries too, and one attempt races with the test's own proxy. The variant `silent` shows that retries alone do not pass |
+
+## Tests that changed with the fixes after bc7a2e2a
+
+An independent model-run review read each change, and ran nothing. No time limit was raised and no seed changed. Each added expected failure is a new case.
+The changes that are not listed only follow a new signature, or add checks.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The swarm's `check_deletion` | The operator also discards leftovers that are a quorum without the deletion, if one is not intact | Weaker, by [the fix's stated cost](bugs/tombstone-deletes-restored-replicas-in-doubt.md): seed 352 fails the old check. It finds such a quorum with the product's own `find_undeleted_config`, and does not require a rolled-back disk. Intact leftovers still fail it |
+| `a_forwarded_stamp_shows_a_rollback_in_every_order_…` | A status call each second | The workload is eased, by [the fix's stated cost](bugs/reverted-machine-beats-late-voter.md): without a caller there is no election. Its durations and assertions are the same. No test runs these orders without a caller |
+| `rollbacks.rollback_while_holder_crashes.machine_without_client`, a new case that was briefly an expected failure | The commit that fixed its race also added 2 s between the write and the crash, in which the holder stores the stamp | The timing is eased: the other variants crash at once. No case shows that the longer wait saves a write that is followed by a crash within about a second |
+| `misleading_reports.refusal_names_frontend_host`, no longer an expected failure | It first waits up to 30 s until `volume show` names the frontend | The timing is eased. A refusal in a frontend's first 2 s can still show only its id, and no case covers that |
+| `hosts.disk_hangs_under_light_load`, `gateway_changes_threads.*` | The node runs at nice -20. A load without an event is repeated at 1,200 requests a second, not 2,000 | The workload is eased, and the limit of 2 s is the same. Stricter in that a miss now fails. No case hangs a disk beside a borrowed gateway at normal priority, and the first no longer hangs it if the gateway is not borrowed |
+| `qvol/faults/paths::*` | Their files are on a tmpfs | The same limits, in an easier environment. A busy disk is only the probable cause of the run at 28% of the rate: no reproduction went below 60%, and the limit is 50%. A fault of the routes would still fail them |
+| `a_replaced_voter_is_released_when_its_disk_is_wiped` | Reversed: the replica is released only with its block | It asserted [the bug](bugs/foreign-disk-releases-retained-replica.md). Two scenarios now check that the replica stays, and that it goes |
+| The unit tests of `paths`, and the simulator's model of paths | The old tests have no links, and so no prechecks. The model has prechecks, and reports a stall when the transport does | The same assertions, but the old unit tests now cover only a host without links. Six new ones have links. In the model every helper has a link |
+| `starved_host_in_a_searching_fleet_…` | It covers only targets that no client awaits | It follows the fix. A new test allows an awaited target exactly one more round |
+| `late_owners.handshake_beside_paused_hosts`, no longer an expected failure | Its body moved into a function | As strict. Its pause of 3 s is within the new wait of 4 s, and the expected failure `handshake_beside_long_paused_hosts` keeps the bug |
+| `discard_space_checks` | A ballast of 8 MiB, which the other two disks release, replaces the filler | As strict: each disk has the same room, and the third must become full |
+| `sibling_partitions.shutdown_of_other_file_system` | Mounts with `errors=remount-ro` | As strict: the shutdown does not depend on that option. The new case of a journal abort runs only with it |
+| `missing_answers_never_count_as_healthy`, `hook_declares_running_disks_…` | A new wording, and two new aliases | As strict. The second requires both aliases, and compares the rest exactly |
+| `restore_deleted_volume`, `plan_recovery`'s unit tests, `density_tests` | A write before the backups; the evidence of a revert's commit; ids that are spread like real ones | As strict |
+| `migrated_disks.option_names_qvol_disk`, `undone_deletions.host_without_backup_starts_first`, `route_trials.machine_loses_cpu`, `retained_replicas` | More versions, steps or checks | Stricter |
+| `a_recovery_applies_the_revert_of_its_source_…`, a new scenario | Its source no longer adopts the newest config | Stricter: it passed without the fix |
+| `task_takes_several_large_messages_…`, a new test | Deleted | The larger batches that it tested were reverted |
+| `benchmarks/one_machine/storm.py` | Its runtime markers are in `/dev/shm`. `--rebooted` and `--restart-only` are new | As strict without those options, which `overload.restart_storm_on_two_cores` does not pass. The limit is still 10 s |

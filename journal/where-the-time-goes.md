@@ -116,7 +116,7 @@ The image's limit is again the rate of the saturated run, 56 MiB/s, which a link
 The restart's tail had been a bug, and no timer by design: a busy host counted each batch of its broadcasts as unanswered. Its last host is now a machine with 53% of its cores stolen,
 which took 3.1 s to open its disk. The next two, at 3.8 and 3.7 s, were on ordinary machines, and are not explained.
 
-## What stands in the way
+### What stood in the way
 
 | Job | Obstacle | Measurement |
 |---|---|---|
@@ -126,10 +126,61 @@ which took 3.1 s to open its disk. The next two, at 3.8 and 3.7 s, were on ordin
 | `qvol status` under load | Pacing the survey halved the stall of the surveying host's guests, and made the command slower | 6.3 s, and a stall of 2.0 s |
 | The image's spread | Not profiled | 3.5 times one copy |
 
-## The third table
+## The third table: 48dbf126
 
 The questions, which one machine cannot answer because it gives each node 5% of a core and no network:
 
 1. After a power loss of about 500 machines, how long do hosts wait now that each checks its names in one round, and a rebooted voter waits for the others?
 2. Do the prechecks end the false reports of failing paths on a network that is poor and on machines that are starved, and does a rolling restart then finish?
 3. Do `status`, a batch of creates and a burst of clones meet their targets at that size?
+
+One run of the plain release build, again on **other machines, and without 011c162 beside it**. The median machine lost 10% of its cores at the peak, and a tenth of them over 35%.
+The runtime markers were deleted after the power loss, so the voters waited for each other as after a reboot. No request failed, none of 36 million compared blocks was wrong, and no node logged an error.
+The step in which every host makes a clone was left out, and the rolling upgrade restarted the same version.
+
+| Job | Limit | Half of the hosts | 90% | The last | Over the limit | Second table: half, last |
+|---|---|---|---|---|---|---|
+| A write at 100 a second for each host: typical | 2.9 ms | 3.9 ms | 7.3 | 24 | 1.3x | 4.0, 49 |
+| The slowest 1% | | 16 ms | 33 | 235 | | 14, 401 |
+| **A write at the peak,** 989,000 a second: typical | 5.9 ms | 13 ms | 26 | 274 | 2.2x | 16, 476 |
+| The slowest 1% | | 65 ms | 306 | 11,731 | | 53, 12,362 |
+| A volume's longest stall at the peak, no fault | | 67 ms | 237 | 11,870 | | 81, 12,594 |
+| The same for all other hosts' volumes, beside the faults | The row above | 69 ms | 278 | 10,784 | | |
+| Saturated: writes a second for each host | 8,000 | 6,000 | | 1,000 | 1.3x | 5,300, 780 |
+| **Power loss:** the disk is open | | 0.31 s | 0.69 | 2.3 | | 0.39, 3.1 |
+| The host's first volume is writable | | 1.01 s | 1.14 | 2.0 | | 0.93, 2.5 |
+| Its last volume is writable | 0.6 s | 1.89 s | 2.79 | 4.2 | 3.2x | 1.35, 5.1 |
+| Creating 7,455 volumes | | | | 10.0 s | | 17 |
+| 256 MiB of image reach three hosts, then all | 4.1 s | | | 3.2 s, 18.5 s | 4.5x | 4.1, 14.3 |
+| One host makes 2,000 clones | | | | 2.3 s | | 2.8 |
+| `status`: idle, and at the peak with a rack down | | | | 0.8 s, 4.2 s | | 0.7, 6.3 |
+| A rolling restart | | | | 486 of 497 hosts in 88 s | | 166 of 497 |
+
+| The median host, in ms for each second | Light | Peak | Saturated | Restart |
+|---|---|---|---|---|
+| The node computes (user time) | 91 | 265 | 348 | 301 |
+| The node sends, receives and submits (kernel time) | 74 | 237 | 312 | 265 |
+| The load generator | 11 | 88 | 58 | 4 |
+| The tunnel, the loop device and the probes | 472 | 1,135 | 1,285 | 799 |
+| Stolen by the machine's host | 174 | 302 | 286 | 235 |
+| Idle | 2,164 | 922 | 678 | 1,312 |
+| *The node's threads are runnable and have no core* | 30 | 791 | 872 | 368 |
+| *The disk has a request, of 1,000* | 177 | 517 | 526 | 396 |
+| *Sent, MiB* | 1.6 | 24 | 63 | 10 |
+
+**The answers.**
+
+1. The last host was writable sooner than before, **and the median host later.** This is the first run in which a voter waits for the other two, so a machine that opens its disk after 2.3 s can delay the guests of healthy ones.
+   The slowest host had only 4% of its cores stolen and was 43% idle, which fits that. It was not traced. No volume was writable before 0.96 s, although half of the disks were open after 0.31 s; the name check alone takes 0.6 s.
+2. Mostly. The run had 207 changes to a relay, where an independent run of 011c162 had 14,978, and no replacement. A status still named up to ten failing paths. Of 963 reloads, 477 were refused and repeated, over a hundred of them for a failing path.
+3. The burst of clones does: the busiest host got 23 of 6,000 replicas, and the even share is 12. The creates and a loaded `status` do not. That `status` called the dead rack "without answer", and no running host down.
+
+### What stands in the way
+
+| Job | Obstacle | Measurement |
+|---|---|---|
+| The slowest writes | The guest's own machine is starved, and its busiest volume falls behind the offered rate | The six slowest hosts had 31 to 64% of their cores stolen, and their probe's round trip was 8 to 89 ms |
+| The power loss | Waiting: 44% of the median machine is idle | The floor of 0.96 s, above |
+| `status` under load | Not profiled at this size. It dials about 300 hosts that are no peers | 4.2 s. The host's guests waited up to 1.6 s meanwhile, and up to 0.6 s in the control |
+| Creates | Not profiled at this size | 10 s, where the model with slow hosts gave 5.5 s |
+| The image's spread | Not profiled | 5.8 times one copy |

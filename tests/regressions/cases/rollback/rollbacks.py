@@ -16,13 +16,15 @@ from harness.verdicts import check_promise, register_case
     "machine",
     "machine_without_markers",
     "machine_without_client",
+    "machine_without_client_or_delay",
 )
 def rollback_while_holder_crashes(scope):
     """node3 is down. node1 and node2 crash just after a write, and node2 is rolled back.
 
-    Only the last three scopes reboot it. `machine` is the rollback that docs/guarantees.md shows to be
+    Only the last four scopes reboot it. `machine` is the rollback that docs/guarantees.md shows to be
     undetectable while node1 stays down. `machine_without_markers` follows the rule that avoids it.
-    In `machine_without_client`, nobody asks for the volume before node1 returns.
+    In `machine_without_client`, nobody asks for the volume before node1 returns, and the crash
+    comes 2 s after the write. In `machine_without_client_or_delay` it comes at once.
     `moved_socket` also changes `nbd_socket`.
     """
     cluster = DevCluster()
@@ -54,7 +56,7 @@ def rollback_while_holder_crashes(scope):
         cluster.config_path.write_text(config.replace("node2.sock", "moved.sock"))
         node.nbd_socket = node.nbd_socket.with_name("moved.sock")
     cluster.start_nodes("node2", "node3")
-    if scope == "machine_without_client":
+    if scope.startswith("machine_without_client"):
         time.sleep(10)
         labels = ["timeout"]
     else:

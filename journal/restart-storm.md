@@ -107,7 +107,7 @@ and four times the batches, and lost most of the second column's gain. It also h
 
 Since 69f9c1b1 a host with a scheduling delay of 50 ms starts the slow, batched check again, and any other the urgent one. **That combination has not run with 600 nodes on one machine.**
 
-## What stands in the way
+## What stood in the way at 7bfb4a5a
 
 **10 s** leave a node 0.53 s of CPU, and the best runs used 0.9 to 1.0 s until all was healthy. Their first 10 s were about 40% TLS handshakes, 12% socket calls, 11% encoding and decoding,
 and 4% loading the catalog and opening the disk. The share of the handshakes is an estimate: it includes the 25% of the samples without a stack, as ring's assembly keeps no frame pointers.
@@ -117,3 +117,55 @@ Not tried: resuming the control link's session for the data link, caching verifi
 **An idle node** takes 2.0 to 2.2% of a core among 600, against a target of 1%. Among 50 it took 2.6% on a busy machine, with about 130 iterations and 46 packets a second:
 23 leases, 23 reports and 22 heartbeats. That was not reduced. It needs one lease for each pair of hosts, inside the heartbeat, and ticks that stop while nothing is due.
 A node had about 20 threads after the restart. The I/O threads and tokio's blocking threads have fixed limits.
+
+## Under 10 s
+
+A build with counters for each kind of message ran under `perf` on idle VMs with 32 cores. At bc7a2e2a a node used about 900 ms until the last volume was writable:
+about 250 for broadcasts, 200 for 351 TLS handshakes, 130 for sending and receiving 3,400 packets, 90 for its start, and the rest for encoding configs and for ticks. Every function runs on cold caches, so a scan of 180 peers is not free.
+Much of the work is periodic, so it grows with the storm's length, and each saving saves again.
+
+| Change | Its own effect, for each node | Measured on |
+|---|---|---|
+| A newer heartbeat replaces a queued one. Each had drawn its own witness report | 419 heartbeats became 238, and 235 reports 122 | 48 nodes on two busy cores, one run each |
+| A request is not repeated within six scheduling delays, up to 1 s | 316 pre-votes became 158. With the row above, 0.77 s of CPU became 0.63 | The same runs |
+| [One round of name checks](name-checks-in-a-restart.md), and [prechecks](path-selection.md) | 0.63 s became 0.44 | The same set-up |
+| Light messages take the control link for 20 s | 148 handshakes became 64. With the encoding of each broadcast only once, 0.44 s became 0.31. At 600 nodes, 376 became 206 | The same, and one run each at 600 |
+| A starved member keeps waiting for the last controller's host | 12,890 takeovers became 9,017 for 9,000 volumes. Once the storm had passed 8 s, the members' elections made it longer still | 600 nodes, together with the row above |
+| No scan of all peers for a heartbeat, or of all certificates for a dial | About 15 ms in the profile before. Not measured after | |
+
+`storm.py --at-once` with plain builds, alternately on one idle VM. Each commit ran its own script. In the first two pairs, the VM waited 102 and 56 s for its host during the run of 011c162, and 15 and 2 s during the other.
+
+| | 011c162 | 5c3cffd2 |
+|---|---|---|
+| Time to writable: median | 18.6, 17.2, 11.5 s | 8.0, 7.5, 7.0 s |
+| 90% | | 8.4, 8.1, 7.4 s |
+| **Maximum** | 29.5, 27.1, 18.4 s | **8.7, 8.5, 7.5 s** |
+| The median node until all is healthy: on a core | 1.64, 1.48, 1.06 s | 0.54, 0.52, 0.47 s |
+| Waiting for one | 27.0, 23.2, 16.8 s | 7.9, 7.7, 6.9 s |
+| Longest stall afterwards | 898, 451, 203 ms | 17, 23, 8 ms |
+| Creating the volumes | 16.0, 11.4, 10.3 s | 7.2, 8.1, 7.0 s |
+| Moving 300 replicas | Not reached, failed, 9.0 s | 12.4, 12.3, 12.1 s |
+| An idle node: share of a core, memory | 1.8%, 47 MiB, in the third run | 1.4 to 1.6%, 52 MiB |
+| The script | [Failed](bugs/restart-storm-misses-deadline.md) three times | Passed three times |
+
+The tail is under a second, because all nodes share the cores and so finish together. The moves are slower and the memory is larger; neither was traced.
+
+**The worse runs.** The build with counters, a few commits earlier, ran on a VM that waited for its host for 7 to 17% of its CPU time. It took 11.3 and 11.4 s with `--rebooted`, and 16.4 s without.
+In that last run, late answers tripled the queries and doubled the prepares. So the slack is small, and work still grows with lateness.
+
+**The costs.** For its first 20 s, an overloaded host's light writes pass through the peer's gateway, and one that a broken control link loses waits 500 ms for its retransmission.
+A guest whose own host cannot reach a quorum waits while the members are starved, for up to 30 s after their start. That takes two faults.
+
+### What stands in the way of 5 s
+
+5 s leave a node 0.27 s. The limit of this design is about 0.2 s, or 3.7 s: 190 control links at 0.55 ms, and 0.09 s to start. The storm takes about twice that.
+
+| The last profile, 560 ms for each node | ms | Not tried |
+|---|---|---|
+| Handshakes, with their system calls | About 115 | Half of the links join two members, only for their witness reports. The candidate could carry those, which changes the evidence of rollbacks |
+| Broadcasts: 790 batches | About 100 | Fewer neighbors. Each node still handles every name of the fleet |
+| Starting: the config, the cached catalog, the disk, the API | About 90 | Loading only the catalog's entries that are asked for |
+| Other packets: heartbeats, reports, leases and elections | About 130 | Compact frames for them need a negotiation with 0.3.0 |
+| Ticks, the WAL and the rest | About 125 | Another allocator. glibc's was a tenth of the first profile |
+
+The shares are sums of the sampled functions, and ring's assembly, which has no stack, counts as handshakes.

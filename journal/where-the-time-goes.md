@@ -172,7 +172,7 @@ The step in which every host makes a clone was left out, and the rolling upgrade
 
 1. The last host was writable sooner than before, **and the median host later.** This is the first run in which a voter waits for the other two, so a machine that opens its disk after 2.3 s can delay the guests of healthy ones.
    The slowest host had only 4% of its cores stolen and was 43% idle, which fits that. It was not traced. No volume was writable before 0.96 s, although half of the disks were open after 0.31 s; the name check alone takes 0.6 s.
-2. Mostly. The run had 207 changes to a relay, where an independent run of 011c162 had 14,978, and no replacement. A status still named up to ten failing paths. Of 963 reloads, 477 were refused and repeated, over a hundred of them for a failing path.
+2. Mostly. The run had 207 changes to a relay, where an independent run of 011c162 had 14,978, and no replacement. A status still named about ten failing paths. Of 963 reloads, 477 were refused and repeated, 155 of them for a failing path.
 3. The burst of clones does: the busiest host got 23 of 6,000 replicas, and the even share is 12. The creates and a loaded `status` do not. That `status` called the dead rack "without answer", and no running host down.
 
 ### What stands in the way

@@ -150,6 +150,10 @@ Much of the work is periodic, so it grows with the storm's length, and each savi
 
 The tail is under a second, because all nodes share the cores and so finish together. The moves are slower and the memory is larger; neither was traced.
 
+**As after a power loss,** with `--rebooted` at 561bb34a on another VM, the plain build took 9.94, 8.90 and **10.04 s**. The 99th percentiles were 8.8, 8.4 and 9.4 s; the last volumes were not traced.
+The profile-guided build ran alternately with it and showed no gain: 9.06 and **10.05 s**. Its third run ended at the creates, when etcd did not answer within 2.9 s on a VM that was mostly waiting for its host.
+Its two runs also had a stall of 0.9 and 1.1 s before any fault, against 0.05 to 0.13 s, which is unexplained.
+
 **The worse runs.** The build with counters, a few commits earlier, ran on a VM that waited for its host for 7 to 17% of its CPU time. It took 11.3 and 11.4 s with `--rebooted`, and 16.4 s without.
 In that last run, late answers tripled the queries and doubled the prepares. So the slack is small, and work still grows with lateness.
 

@@ -499,3 +499,10 @@ The cause is inferred from that curve and the source, and no run with another fa
 
 **The last run has the figures of only two of its four clusters.** A timeout around the command ended it before it had printed the others' output.
 Both had deleted their directories, which a run does only after its record has passed.
+
+## Seeds 201 to 207 at 561bb34a
+
+18 jobs ran at once on 32 cores, at a load average of about 170, so the planned 20 seeds were stopped after 23 of their 80 jobs. 21 passed, and none reported wrong data. The other two were not rerun or traced:
+
+- Seed 204, job 3: a neighbour's large write waited 11.3 s across a node's kill and restart.
+- Seed 207, job 0: the audit's own reader found no layout in a checkpoint, in its first scenario, `restore_replica_files`.

@@ -163,7 +163,11 @@ fn disk_that_another_host_has_opened_does_not_carry_its_removals() {
         std::thread::sleep(std::time::Duration::from_millis(500));
         assert_eq!(read_backup(directory), backup);
     }
-    wait_for_disks(&cluster, &["0 up 2", "1 up 2"]);
+    // The replicas of disk 0 were missing, so a controller may have rebuilt them on disk 1.
+    wait_until("both disks are up, and disk 1 has kept its replicas", || {
+        let disks = list_disks(&cluster);
+        (2..=4).any(|count| disks == [format!("0 up {}", 4 - count), format!("1 up {count}")])
+    });
     check_data(&cluster);
 }
 

@@ -8,10 +8,11 @@ import json
 import mmap
 import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypeVar
 
 BLOCK_BYTES = 4096
 DATA_FILE_BLOCKS = 15 << 26
@@ -28,6 +29,8 @@ POINTER = struct.Struct("<I4xQ4xI8xQB")
 NO_ADDRESS, ADDRESS_MASK = 2**64 - 1, 2**48 - 1
 KIND_ZERO, KIND_CORRUPT = 0, 255
 MAX_ATTEMPT_COUNT = 20
+
+T = TypeVar("T")
 
 
 class MapError(OSError):
@@ -109,7 +112,10 @@ def list_layout_candidates(metadata: bytes) -> Iterator[bytes]:
     if (json_start := metadata.rfind(b'{"features"')) < 0:
         return
     text = metadata[json_start:].decode(errors="replace")
-    end = json_start + json.JSONDecoder().raw_decode(text)[1]
+    try:
+        end = json_start + json.JSONDecoder().raw_decode(text)[1]
+    except json.JSONDecodeError:
+        return
     stream, start = io.BytesIO(metadata), -1
     while (start := metadata.find(LAYOUT_TAG, start + 1, json_start)) >= 0:
         stream.seek(start + 1)
@@ -130,6 +136,19 @@ def decode_root(stream: io.BytesIO) -> Pointer:
     return Pointer(replica, level, first_block, address, number, count, is_corrupt > 0)
 
 
+def retry_on_map_error(read: Callable[[Path], T]) -> Callable[[Path], T]:
+    """A running node can replace a checkpoint or a page between two reads."""
+
+    def read_consistently(data_directory: Path) -> T:
+        for _ in range(MAX_ATTEMPT_COUNT - 1):
+            with suppress(MapError):
+                return read(data_directory)
+        return read(data_directory)
+
+    return read_consistently
+
+
+@retry_on_map_error
 def read_roots(data_directory: Path) -> list[Pointer]:
     """Returns one for each replica that was ever written."""
     paths = (data_directory / MAPPED_DIRECTORY / f"checkpoint-{it}" for it in range(2))
@@ -171,13 +190,6 @@ def read_map(data_directory: Path, root: Pointer) -> ReplicaMap:
     return ReplicaMap(root, leaves, [it for it in entries if isinstance(it, Run)])
 
 
+@retry_on_map_error
 def read_maps(data_directory: Path) -> list[ReplicaMap]:
-    """Starts again if the node replaces a page meanwhile."""
-    attempt_count = 0
-    while True:
-        try:
-            return [read_map(data_directory, it) for it in read_roots(data_directory)]
-        except MapError:
-            attempt_count += 1
-            if attempt_count == MAX_ATTEMPT_COUNT:
-                raise
+    return [read_map(data_directory, it) for it in read_roots(data_directory)]

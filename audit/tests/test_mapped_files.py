@@ -4,6 +4,7 @@ import struct
 import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from mapped_files import BLOCK_BYTES, FRAME_PREFIX, LAYOUT_TAG, read_roots
 
@@ -24,3 +25,16 @@ class ReadRootsTest(unittest.TestCase):
             [root] = read_roots(Path(directory))
         self.assertEqual(struct.pack("<Q", root.replica), replica)
         self.assertEqual(root.data_block_count, 7)
+
+    def test_checkpoint_that_is_replaced_between_two_reads(self):
+        def encode_checkpoint(root_count):
+            roots = (bytes(8) + bytes([0, 0, 0, 0, 0, 7, 0])) * root_count
+            layout = bytes([root_count]) + roots + b'{"features":[]}'
+            body = bytes([1, LAYOUT_TAG, len(layout)]) + layout
+            length = FRAME_PREFIX.size + len(body)
+            return FRAME_PREFIX.pack(0, b"qvol", 9, length, 0) + body
+
+        old, new = encode_checkpoint(0), encode_checkpoint(2)
+        blocks = [old, new, b"", new, new, b""]
+        with mock.patch("mapped_files.read_blocks", side_effect=blocks):
+            self.assertEqual(len(read_roots(Path())), 2)

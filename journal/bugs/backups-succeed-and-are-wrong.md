@@ -12,7 +12,7 @@ The base must be the only intact match among the directory's regular files. An e
 
 **A gap in the first fix.** `qemu-img convert` writes its last tables when it closes the file, and exits with 0 if that fails. The checksum, taken from the file, then certified the loss.
 An independent model-run test found that. A finished file is now checked, and a full one gets its checksum from the snapshot (`failed_export_writes`).
-`qemu-img compare` was tried first, and took over 2 minutes for each TiB of holes.
+QEMU 7.2 also exits with 0 after it has lost a label, so that check reads the labels back. `qemu-img compare` was tried first, and took over 2 minutes for each TiB of holes.
 
 **Cost.** A full export reads its snapshot twice. An incremental export needs its chain at hand, and reads the base's data. For 256 MiB and a change of 4 MiB, on tmpfs of a busy machine, in three alternating runs:
 

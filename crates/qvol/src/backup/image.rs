@@ -29,6 +29,9 @@ const VHD_FIXED_TYPE: u8 = 2;
 const VHD_DYNAMIC_TYPE: u8 = 3;
 /// The `parentCID` of a VMDK file that is no delta.
 const VMDK_NO_PARENT: u64 = 0xffff_ffff;
+const VMDK_SPARSE_MAGIC: &[u8] = b"KDMV";
+/// QEMU reads no more of a descriptor.
+const MAX_VMDK_DESCRIPTOR_BYTES: u64 = 1 << 20;
 
 pub struct Image {
     /// Absolute, so that QEMU takes no part of it for a protocol or an option.
@@ -63,7 +66,9 @@ fn has_external_data(path: &Path, format: &str) -> anyhow::Result<bool> {
     Ok(match format {
         "qcow2" => Qcow2File::open(path)?.is_some_and(|file| file.has_data_file()),
         // A sparse VMDK file without capacity is, like a text file, only a list of other files.
-        "vmdk" => !header.starts_with(b"KDMV") || header.get(12..).is_none_or(|it| it == [0; 8]),
+        "vmdk" => {
+            !header.starts_with(VMDK_SPARSE_MAGIC) || header.get(12..).is_none_or(|it| it == [0; 8])
+        }
         _ => false,
     })
 }
@@ -97,6 +102,25 @@ fn get_file_size(path: &Path) -> anyhow::Result<u64> {
     // The metadata of a block device has no size.
     (File::open(path).and_then(|mut file| file.seek(SeekFrom::End(0))))
         .with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Returns the text that is embedded in a sparse VMDK file, or else that of the file itself.
+fn read_vmdk_descriptor(path: &Path) -> anyhow::Result<String> {
+    let (mut file, mut header, mut text) = (File::open(path)?, [0; 44], Vec::new());
+    file.read_exact_at(&mut header, 0).with_context(|| describe_damage(path))?;
+    let mut length = MAX_VMDK_DESCRIPTOR_BYTES;
+    if header.starts_with(VMDK_SPARSE_MAGIC) {
+        let get_bytes = |start: usize| {
+            let sector_count = u64::from_le_bytes(header[start..start + 8].try_into()?);
+            anyhow::Ok(sector_count.saturating_mul(SECTOR_BYTES))
+        };
+        file.seek(SeekFrom::Start(get_bytes(28)?)).with_context(|| describe_damage(path))?;
+        length = length.min(get_bytes(36)?);
+    }
+    file.take(length).read_to_end(&mut text)?;
+    // The padding can hold the remainder of an older descriptor.
+    text.truncate(text.iter().position(|byte| *byte == 0).unwrap_or(text.len()));
+    Ok(String::from_utf8_lossy(&text).into_owned())
 }
 
 impl Image {
@@ -159,16 +183,15 @@ impl Image {
     /// Fails if the file lacks data that QEMU would read as zeroes.
     fn check_structure(&self, tools: &Tools) -> anyhow::Result<()> {
         let has_backing_file = self.get_backing_name().is_some();
-        let parent_id = self.info["format-specific"]["data"]["parent-cid"].as_u64();
         match &*self.format {
             "raw" => return Ok(()),
             "vpc" => self.check_vhd_footer()?,
             "qcow" => self.check_qcow_tables().with_context(|| describe_damage(&self.path))?,
             "qcow2" => self.check_compressed_clusters(tools)?,
-            _ => ensure!(
-                has_backing_file || parent_id.is_none_or(|id| id == VMDK_NO_PARENT),
-                self.describe_missing_parent()
-            ),
+            "vmdk" if !has_backing_file => {
+                ensure!(!self.has_vmdk_parent()?, self.describe_missing_parent());
+            }
+            _ => {}
         }
         check_tables(tools, &self.path, &self.format, has_backing_file)?;
         self.check_file_sizes(tools)
@@ -180,6 +203,18 @@ impl Image {
              hypervisor that wrote them",
             self.path.display()
         )
+    }
+
+    /// VirtualBox never sets `parentCID`. It names the parent only in a key that QEMU ignores.
+    fn has_vmdk_parent(&self) -> anyhow::Result<bool> {
+        let parent_id = self.info["format-specific"]["data"]["parent-cid"].as_u64();
+        let descriptor = read_vmdk_descriptor(&self.path)?;
+        let mut pairs = descriptor.lines().filter_map(|line| line.split_once('='));
+        let has_parent_uuid = pairs.any(|(key, value)| {
+            key.trim() == "ddb.uuid.parent"
+                && value.chars().any(|it| it.is_ascii_hexdigit() && it != '0')
+        });
+        Ok(has_parent_uuid || parent_id.is_some_and(|id| id != VMDK_NO_PARENT))
     }
 
     /// QEMU reads a differencing VHD as a dynamic one, and prefers a footer at the file's start, which in

@@ -5,6 +5,7 @@ import itertools
 import os
 import random
 import struct
+import uuid
 
 from harness.blocks import KIB, MIB, overwrite_file
 from harness.dev_cluster import DevCluster
@@ -14,6 +15,7 @@ from harness.verdicts import check_promise, register_case
 
 INVALID = 2
 VHD_OPTIONS, VHD_DIFFERENCING_TYPE = "-Ovpc -oforce_size=on", 4
+VDI_PARENT_UUID_OFFSET = 0x1A8
 
 
 class Images:
@@ -127,6 +129,26 @@ def images_without_their_parent():
     for path in vhd, vmdk, split.with_name("split-s001.vmdk"):
         exit_code = images.try_import(path, "--trust-references")
         check_promise(exit_code == INVALID, f"{path.name} has {exit_code=}")
+
+
+@register_case()
+def virtualbox_images_without_their_parent():
+    """VirtualBox leaves `parentCID` at ffffffff, and names a parent by its UUID."""
+    images = Images()
+    for subformat in "monolithicSparse", "streamOptimized", "twoGbMaxExtentSparse":
+        path = images.write_image(
+            f"{subformat}.vmdk", f"-Ovmdk -osubformat={subformat}"
+        )
+        content = path.read_bytes()
+        text_end = (content + b"\0").index(b"\0", content.index(b"parentCID"))
+        for parent_id, expected_code in (0, 0), (0xA, INVALID):
+            line = f'ddb.uuid.parent="{uuid.UUID(int=parent_id)}"\n'
+            overwrite_file(path, text_end, line.encode())
+            exit_code = images.try_import(path, "--trust-references")
+            check_promise(exit_code == expected_code, f"{path.name} has {exit_code=}")
+    path = images.write_image("child.vdi", "-Ovdi")
+    overwrite_file(path, VDI_PARENT_UUID_OFFSET, uuid.UUID(int=0xA).bytes)
+    assert images.try_import(path) == INVALID
 
 
 @register_case()

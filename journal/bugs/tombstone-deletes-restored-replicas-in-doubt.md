@@ -7,7 +7,7 @@ If 011c162 had run `declare-exact`, that happened at any later crash of the memb
 
 **Cause.** A deletion removed every replica with a lower version. Versions do not order two histories, unless this release's `declare-exact` has [raised the epoch](old-tombstone-deletes-restored-volume.md).
 
-**Fix.** A replica obeys at once only a deletion that it has stored, or that its own controller has committed. Otherwise it asks the voters of its own config, and goes once those that still exist are no quorum.
+**Fix.** A replica obeys at once only a deletion that it has stored, or that its own controller has committed. Otherwise it asks the voters of its own config, and goes once those [without a tombstone](restored-copy-is-deleted-after-recover.md) are no quorum.
 A real deletion always gets there, starting with the newest config, and a restored majority never does. An intact replica also raises its promise to the deletion's epoch, so that its next config outranks the tombstone.
 Status lists a quorum that stays, and `volume recover --id` and `delete --without-majority` accept it.
 

@@ -238,10 +238,10 @@ impl Service {
         let reply = self.query_store(Operation::CheckDeletion(id)).await;
         if reply == Some(OperationReply::IsDeleted(true)) || survey.is_deleted(id) {
             let copies = survey.list_copies(id);
-            return match ReplicaStatus::find_undeleted_config(copies.iter().map(|(_, it)| *it)) {
-                None => Err(format!("volume {id} was deleted, and its replicas are leftovers")),
-                Some(_) if has_id => Ok(()),
-                Some(_) => Err(format!(
+            return match survey.is_deletion_unconfirmed(id, copies.iter().map(|(_, it)| *it)) {
+                false => Err(format!("volume {id} was deleted, and its replicas are leftovers")),
+                true if has_id => Ok(()),
+                true => Err(format!(
                     "volume {id} was deleted. If a restore was to undo that, pass --id {id}"
                 )),
             };

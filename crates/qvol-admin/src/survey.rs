@@ -73,6 +73,25 @@ impl Survey {
         })
     }
 
+    /// Whether `copies` of the deleted `volume` stay, because too few of their voters have a tombstone.
+    pub(crate) fn is_deletion_unconfirmed<'a>(
+        &self,
+        volume: VolumeId,
+        copies: impl Iterator<Item = &'a ReplicaStatus> + Clone,
+    ) -> bool {
+        let lacks_tombstone = |voter: Member| {
+            self.catalog.policy.is_banned(voter.node, voter.host_generation)
+                || (self.answers.get(&voter.node)).is_some_and(|host| {
+                    self.has_shard_answered(voter)
+                        && !host.deleted_volumes.contains(&volume)
+                        && copies.clone().all(|it| it.replica != voter.replica)
+                })
+        };
+        // A report of a controller may just be older than the tombstone.
+        let orphans = copies.clone().filter(|it| it.controller_absence.is_some());
+        ReplicaStatus::find_undeleted_config(orphans, lacks_tombstone).is_some()
+    }
+
     /// Returns the volumes that are not known to be deleted, sorted by name.
     pub fn list_volumes(&self) -> Vec<SurveyedVolume> {
         self.merge_volumes(|_| true)
@@ -155,12 +174,9 @@ impl Survey {
             .iter()
             .filter(|(volume, _)| !deleted_volumes.contains(volume))
             // A restore may have undone the deletion, and only the operator can remove such replicas.
-            // A report of a controller may just be older than the tombstone.
             .filter(|(volume, evidence)| {
-                let orphans =
-                    evidence.replicas.iter().copied().filter(|it| it.controller_absence.is_some());
                 !tombstones.contains(volume)
-                    || ReplicaStatus::find_undeleted_config(orphans).is_some()
+                    || self.is_deletion_unconfirmed(**volume, evidence.replicas.iter().copied())
             })
             .filter_map(|(_, evidence)| self.merge_volume(evidence, &frontends, &witnesses))
             .collect();

@@ -10,7 +10,7 @@ use crate::{
 };
 
 const REQUEST_TIMEOUT: Duration = from_millis(30_000);
-const RECOVERY_TIMEOUT: Duration = from_millis(60_000);
+pub(crate) const RECOVERY_TIMEOUT: Duration = from_millis(60_000);
 
 impl World {
     /// Panics if the request is unanswered when a guest would give up.

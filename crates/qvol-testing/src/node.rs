@@ -88,9 +88,10 @@ impl<S: Storage> Node<S> {
             Message::FromReplica(_, reply) if reply.is_scan() => {
                 self.shard.handle_message(shard, message)
             }
-            Message::CheckReplicas(_) | Message::ReplicasAbsent(_) => {
-                self.shard.handle_message(shard, message)
-            }
+            Message::CheckReplicas(_)
+            | Message::ReplicasAbsent(_)
+            | Message::CheckTombstones { .. }
+            | Message::TombstonesFound { .. } => self.shard.handle_message(shard, message),
             Message::FromReplica(..) => self.gateway.handle_message(shard, message),
             Message::CallReply { result: Ok(Reply::Copies(_)), .. } => {
                 self.shard.handle_message(gateway, message.clone());

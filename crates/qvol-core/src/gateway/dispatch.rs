@@ -99,6 +99,7 @@ impl Gateway {
 
             Message::ToReplica(..) | Message::GatewayUpdate(_) | Message::WitnessReport(_) => {}
             Message::CheckReplicas(_) | Message::ReplicasAbsent(_) => {}
+            Message::CheckTombstones { .. } | Message::TombstonesFound { .. } => {}
             Message::ShardUpdate(update) => {
                 if let Some(slot) = local_slot {
                     self.handle_shard_update(slot, *update);

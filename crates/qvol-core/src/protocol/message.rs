@@ -129,12 +129,30 @@ pub enum Message {
     StartNameChecks(Vec<crate::NameCheck>),
     /// A standalone frontend has its rendezvous hosts report this.
     FrontendStatus(Arc<crate::FrontendStatus>),
+    /// A shard whose replicas have missed a deletion asks the shards of their other voters.
+    CheckTombstones {
+        pass: u64,
+        checks: Vec<TombstoneCheck>,
+    },
+    /// These checks hold on the sending shard.
+    TombstonesFound {
+        pass: u64,
+        checks: Vec<TombstoneCheck>,
+    },
 
     // These stay within a process. They come last, because the wire numbers the variants.
     #[serde(skip)]
     ShardUpdate(Box<ShardUpdate>),
     #[serde(skip)]
     GatewayUpdate(Box<GatewayUpdate>),
+}
+
+/// Holds on a disk that lacks `replica`, and has a tombstone of `volume` with at least `min_version`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TombstoneCheck {
+    pub volume: VolumeId,
+    pub replica: ReplicaId,
+    pub min_version: crate::ConfigVersion,
 }
 
 impl Message {
@@ -246,6 +264,9 @@ impl Message {
             }
             Self::CheckReplicas(replicas) | Self::ReplicasAbsent(replicas) => {
                 size_of_val(&**replicas)
+            }
+            Self::CheckTombstones { checks, .. } | Self::TombstonesFound { checks, .. } => {
+                size_of_val(&**checks)
             }
             Self::FrontendStatus(status) => 256 * status.vm_names.len(),
             Self::GatewayUpdate(update) => 128 * update.witnesses.len(),

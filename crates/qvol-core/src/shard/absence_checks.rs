@@ -13,6 +13,7 @@ use super::{
 use crate::{
     DiskMode, Endpoint, Location, Member, Message, ReplicaId, Storage, VolumeId,
     flow::Backoff,
+    protocol::message::TombstoneCheck,
     timing::{HOUSEKEEPING_INTERVAL, MAX_ABSENCE_CHECK_INTERVAL},
 };
 
@@ -50,10 +51,7 @@ impl AbsenceChecks {
             self.shards.retain(|_, shard| shard.is_due.take().is_some());
             let records = replicas.values().filter(|it| it.is_intact()).map(|it| &it.record);
             awaited.extend(records.map(|record| (record.volume, &record.former_replicas[..])));
-            for replica in replicas.values() {
-                let voters = replica.list_awaited_voters().map(std::slice::from_ref);
-                awaited.extend(voters.map(|voter| (replica.record.volume, voter)));
-            }
+            self.send_tombstone_checks(context, replicas);
         }
         let Some(first_volume) = self.cursor else { return };
         let mut tombstones = replicas.tombstones.list_unsettled(first_volume);
@@ -70,12 +68,10 @@ impl AbsenceChecks {
         }
         drop(tombstones);
         for (from, absent) in removed {
-            self.handle_absences(context, disk, replicas, from, &absent);
+            self.handle_absences(disk, replicas, from, &absent);
         }
         for (to, replicas) in questions {
-            let AskedShard { backoff, is_due } = self.shards.entry(to).or_default();
-            let try_attempt = || backoff.try_attempt(context.now, MAX_ABSENCE_CHECK_INTERVAL);
-            if *is_due.get_or_insert_with(try_attempt) {
+            if self.is_due(to, context.now) {
                 for page in replicas.chunks(MAX_PAGE_LENGTH) {
                     context.send(to, Message::CheckReplicas(page.to_vec()));
                 }
@@ -83,9 +79,28 @@ impl AbsenceChecks {
         }
     }
 
+    /// Whether the pass in progress asks `shard`.
+    fn is_due(&mut self, shard: Endpoint, now: Duration) -> bool {
+        let AskedShard { backoff, is_due } = self.shards.entry(shard).or_default();
+        *is_due.get_or_insert_with(|| backoff.try_attempt(now, MAX_ABSENCE_CHECK_INTERVAL))
+    }
+
+    fn send_tombstone_checks(&mut self, context: &mut Context, replicas: &Replicas) {
+        let mut questions = BTreeMap::<Endpoint, Vec<_>>::new();
+        for (voter, check) in replicas.values().flat_map(|it| it.list_tombstone_checks()) {
+            questions.entry((*voter).into()).or_default().push(check);
+        }
+        questions.retain(|to, _| self.is_due(*to, context.now));
+        let pass = context.allocate_token();
+        for (to, checks) in questions {
+            for page in checks.chunks(MAX_PAGE_LENGTH) {
+                context.send(to, Message::CheckTombstones { pass, checks: page.to_vec() });
+            }
+        }
+    }
+
     pub fn handle_absences(
         &mut self,
-        context: &mut Context,
         disk: &mut Disk<impl Storage>,
         replicas: &mut Replicas,
         from: Endpoint,
@@ -104,11 +119,23 @@ impl AbsenceChecks {
                 }
             });
         }
-        for &(volume, id) in absent {
-            let is_absent = |it: &Member| Endpoint::from(*it) == from && it.replica == id;
+    }
+
+    pub fn handle_tombstones(
+        &mut self,
+        context: &mut Context,
+        disk: &mut Disk<impl Storage>,
+        replicas: &mut Replicas,
+        from: Endpoint,
+        pass: u64,
+        checks: &[TombstoneCheck],
+    ) {
+        // So this shard is asked in whichever pass asks a silent one again.
+        self.shards.entry(from).and_modify(|shard| shard.backoff.reset());
+        for check in checks {
             let mut deletion = None;
-            replicas.update_volume(volume, |replica| {
-                deletion = replica.record_absent_voter(is_absent).or(deletion.take());
+            replicas.update_volume(check.volume, |replica| {
+                deletion = replica.record_retired_voter(from, pass, *check).or(deletion.take());
             });
             if let Some(config) = deletion {
                 let location = Location { config, is_committed: true, has_controller: false };
@@ -119,11 +146,27 @@ impl AbsenceChecks {
 }
 
 /// A removed host returns only with empty disks. A removed disk that is added again may keep a leftover.
-fn is_removed(context: &Context, member: &Member) -> bool {
+pub(super) fn is_removed(context: &Context, member: &Member) -> bool {
     // The record of an earlier generation says nothing about the disks of the member's.
     let host = context.hosts.get(&member.node).filter(|it| it.generation >= member.host_generation);
     context.policy.is_banned(member.node, member.host_generation)
         || host.is_some_and(|host| host.get_disk_mode(member.slot) == DiskMode::Removed)
+}
+
+pub(super) fn answer_tombstone_checks(
+    context: &mut Context,
+    replicas: &Replicas,
+    from: Endpoint,
+    pass: u64,
+    mut checks: Vec<TombstoneCheck>,
+) {
+    checks.retain(|it| {
+        replicas.get(&it.replica).is_none()
+            && replicas.tombstones.get_version(it.volume) >= Some(it.min_version)
+    });
+    if !checks.is_empty() {
+        context.send(from, Message::TombstonesFound { pass, checks });
+    }
 }
 
 /// Confirms those of `asked` that this disk lacks. For each other, asks `from` for the config that deletes it.

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use super::{
     ReplicaSet,
-    absence_checks::{AbsenceChecks, answer_check},
+    absence_checks::{AbsenceChecks, answer_check, answer_tombstone_checks},
     calls::Calls,
     context::{Context, LatencyKind, LatencySample},
     publisher::Publisher,
@@ -177,7 +177,13 @@ impl<S: Storage> Shard<S> {
             }
             Message::CheckReplicas(asked) => answer_check(context, disk, replicas, from, asked),
             Message::ReplicasAbsent(absent) => {
-                self.absence_checks.handle_absences(context, disk, replicas, from, &absent);
+                self.absence_checks.handle_absences(disk, replicas, from, &absent);
+            }
+            Message::CheckTombstones { pass, checks } => {
+                answer_tombstone_checks(context, replicas, from, pass, checks);
+            }
+            Message::TombstonesFound { pass, checks } => {
+                self.absence_checks.handle_tombstones(context, disk, replicas, from, pass, &checks);
             }
             Message::CallHost { token, call } => {
                 self.calls.answer_call(context, &mut self.set, (from, token), call);

@@ -7,10 +7,10 @@ use std::{
     time::Duration,
 };
 
-use super::context::Context;
+use super::{absence_checks::is_removed, context::Context};
 use crate::{
-    Copies, Endpoint, HostCall, Message, NodeId, ReplicaAction, ReplicaCommand, ReplicaStatus,
-    VolumeConfig, flow::Backoff, timing::LEASE_INTERVAL,
+    Copies, Endpoint, HostCall, Location, Message, NodeId, ReplicaAction, ReplicaCommand,
+    ReplicaStatus, VolumeConfig, flow::Backoff, timing::LEASE_INTERVAL,
 };
 
 /// Covers the dial of a host that has just returned. A member that is later than this costs a needless
@@ -111,11 +111,15 @@ impl Probe {
     fn advance(&mut self, context: &mut Context) -> Option<Finding> {
         let locations = || self.answers.values().filter_map(|copies| copies.location.as_ref());
         let copies = self.answers.values().flat_map(|copies| &copies.replicas);
+        let is_deletion = |location: &Location| location.is_committed && location.config.is_deleted;
         // A restore has then undone any deletion, and the other changes of its history.
-        let undeleted_config = ReplicaStatus::find_undeleted_config(copies.clone());
+        let undeleted_config = ReplicaStatus::find_undeleted_config(copies.clone(), |voter| {
+            is_removed(context, &voter)
+                || (self.answers.get(&voter.node))
+                    .is_some_and(|copies| !copies.location.as_ref().is_some_and(is_deletion))
+        });
         let config = undeleted_config.filter(|_| self.config.is_deleted).unwrap_or(&self.config);
-        let is_deleted = undeleted_config.is_none()
-            && locations().any(|location| location.is_committed && location.config.is_deleted);
+        let is_deleted = undeleted_config.is_none() && locations().any(is_deletion);
         if ReplicaStatus::has_majority(copies.clone())
             || locations().any(|location| location.has_controller)
         {

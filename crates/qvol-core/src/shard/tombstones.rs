@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::records::save_record;
 use crate::{
-    Endpoint, Epoch, EpochHistory, Member, Priority, RecordKey, ReplicaId, Storage,
+    ConfigVersion, Endpoint, Epoch, EpochHistory, Member, Priority, RecordKey, ReplicaId, Storage,
     TombstoneCounts, VolumeConfig, VolumeId, protocol::updates::TombstoneSummary,
 };
 
@@ -110,6 +110,10 @@ impl Tombstones {
 
     pub fn is_deleted(&self, volume: VolumeId) -> bool {
         self.by_volume.get(&volume).is_some_and(|tombstone| tombstone.config.is_deleted)
+    }
+
+    pub fn get_version(&self, volume: VolumeId) -> Option<ConfigVersion> {
+        self.by_volume.get(&volume).map(|tombstone| tombstone.config.version)
     }
 
     pub fn get_counts(&self) -> TombstoneCounts {

@@ -153,6 +153,11 @@ impl DamageLog {
         losses
     }
 
+    /// Whether a fault may have taken a whole replica of `volume`, or its tombstone.
+    pub fn has_lost_replica(&self, world: &World, volume: VolumeIndex) -> bool {
+        self.list_losses(world, volume).iter().any(|(_, it)| !matches!(it, Extent::Block(_)))
+    }
+
     /// Whether overlapping faults may have damaged the image of each voter. A recovery leaves one.
     pub fn may_lack_image(&self, world: &World, clone: VolumeIndex) -> bool {
         // A fault can reach an image before its clone exists.

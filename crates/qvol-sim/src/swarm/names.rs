@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use qvol_core::{HostCall, ReplicaAction, ReplicaCommand, ReplicaCondition, ReplicaStatus};
+use qvol_core::{HostCall, Member, ReplicaAction, ReplicaCommand};
 
 use super::Run;
-use crate::{VolumeIndex, from_millis};
+use crate::{VolumeIndex, checks::RECOVERY_TIMEOUT, from_millis};
 
 /// The promise: a host finds any volume that has a majority within this time.
 pub(super) const OPEN_TIMEOUT: Duration = from_millis(5000);
@@ -63,10 +63,39 @@ impl Run {
         is_open.then(|| self.world.get_client_volume(client))
     }
 
+    /// Waits until the deleted `volume` has no replica, or only those that no tombstone may remove: a
+    /// quorum of their voters remains or lacks the tombstone, and a fault has cost the volume a replica.
+    fn has_lasting_leftovers(&mut self, volume: VolumeIndex) -> bool {
+        let id = self.world.get_volume(volume).id;
+        let deadline = self.world.get_time() + RECOVERY_TIMEOUT;
+        loop {
+            let statuses =
+                Vec::from_iter(self.world.list_hosts().map(|it| self.world.get_host_status(it)));
+            let replicas = statuses.iter().flat_map(|it| &it.replicas).filter(|it| it.volume == id);
+            let configs = Vec::from_iter(replicas.clone().filter_map(|it| it.config.as_ref()));
+            if configs.is_empty() {
+                return false;
+            }
+            if self.world.get_time() < deadline {
+                self.run_for(from_millis(200));
+                continue;
+            }
+            let lacks_tombstone = |voter: Member| {
+                let host = &statuses[self.world.get_node_index(voter.node)];
+                replicas.clone().any(|it| it.replica == voter.replica)
+                    || !host.deleted_volumes.contains(&id)
+            };
+            let is_excused = self.damage.has_lost_replica(&self.world, volume)
+                && configs.iter().all(|it| it.has_quorum(lacks_tombstone));
+            assert!(is_excused, "volume{volume} keeps {} replicas, not 0", configs.len());
+            return true;
+        }
+    }
+
     /// Every replica must go. The operator discards them only if no
     /// host knows of the deletion any more. That takes two disks that lost state or, if settled
     /// tombstones are forgotten, one that was rolled back to before its confirmation. They also
-    /// stay if a disk that lost the deletion completes a quorum without it, as a restore would.
+    /// stay if a disk fault has left too few tombstones, as a restore would.
     fn check_deletion(&mut self, volume: VolumeIndex) {
         let id = self.world.get_volume(volume).id;
         let is_known = self
@@ -83,12 +112,9 @@ impl Run {
         }
         let may_forget = self.plan.world.settings.max_settled_tombstone_count == 0;
         let may_have_revived = may_forget && self.damage.has_reverted_disk();
-        let replicas =
-            self.world.list_hosts().map(|host| self.world.get_host_status(host).replicas);
-        let copies = Vec::from_iter(replicas.flatten().filter(|it| it.volume == id));
-        let is_like_restore = ReplicaStatus::find_undeleted_config(copies.iter()).is_some()
-            && copies.iter().any(|it| it.condition != ReplicaCondition::Intact);
-        if is_like_restore || (!is_known && (may_have_revived || self.damage.count_losses() >= 2)) {
+        if (!is_known && (may_have_revived || self.damage.count_losses() >= 2))
+            || self.has_lasting_leftovers(volume)
+        {
             self.discard_leftovers(volume);
         }
         self.world.wait_until_replica_count(volume, 0);

@@ -5,6 +5,8 @@ use qvol_core::{
     TombstoneCounts, VolumeConfig, VolumeId,
 };
 
+use qvol_sim::DiskSnapshot;
+
 use crate::{cluster::*, commands::delete_volume, membership::run_moves};
 
 fn start_cluster(host_count: usize, max_settled_tombstone_count: usize) -> Cluster {
@@ -372,4 +374,80 @@ fn restored_replicas_in_doubt_outlast_a_tombstone_until_the_operator_acts() {
     let recovered = cluster.find_volume(VolumeId(7)).unwrap();
     let reader = cluster.add_pinned_client(A, recovered);
     assert_eq!(cluster.read(reader, X), value);
+}
+
+/// Backs A and B up, and deletes the volume. Returns the backups, and the value of X in them.
+fn delete_after_two_backups() -> (Cluster, [DiskSnapshot; 2], Value) {
+    let options = WorldOptions { host_count: 3, skips_entry_checks: true, ..build_options() };
+    let mut cluster = Cluster::new(options, 16 * 4096);
+    let client = cluster.attach_writer(A);
+    let value = cluster.write(client, X);
+    cluster.disconnect_client(client);
+    cluster.run_for(from_millis(1000));
+    let snapshots = [A, B].map(|host| cluster.take_snapshot(host).unwrap());
+    delete_volume(&mut cluster, A);
+    cluster.wait_until_replica_count(VOLUME, 0);
+    cluster.run_for(TIMEOUT);
+    (cluster, snapshots, value)
+}
+
+fn restore_host(cluster: &mut Cluster, host: NodeIndex, snapshot: DiskSnapshot) {
+    cluster.cut_power(host);
+    cluster.restore_snapshot(snapshot);
+    cluster.remove_markers(host);
+    cluster.start_node(host);
+}
+
+fn restore_two_hosts_beside_tombstone() -> (Cluster, Value) {
+    let (mut cluster, [first, second], value) = delete_after_two_backups();
+    [A, B, C].into_iter().for_each(|host| cluster.cut_power(host));
+    restore_host(&mut cluster, A, first);
+    restore_host(&mut cluster, B, second);
+    cluster.start_node(C);
+    cluster.run_for(TIMEOUT);
+    (cluster, value)
+}
+
+/// Recovers the volume from `host` as `id`, and returns the value of X there.
+#[track_caller]
+fn read_recovered_copy(cluster: &mut Cluster, host: NodeIndex, id: VolumeId) -> Value {
+    let volume = cluster.get_volume(VOLUME).id;
+    let replicas = cluster.get_host_status(host).replicas;
+    let expected = replicas.iter().find(|it| it.volume == volume).expect("no copy is left").version;
+    let action = ReplicaAction::recover_as(id);
+    let call = HostCall::CommandReplica(ReplicaCommand { expected, action, is_cancelled: false });
+    assert_eq!(cluster.call_host(host, call), Ok(Reply::Outcome(CommandOutcome::Done)));
+    let recovered = cluster.find_volume(id).unwrap();
+    let reader = cluster.add_pinned_client(host, recovered);
+    cluster.read(reader, X)
+}
+
+#[test]
+fn a_recovery_beside_a_tombstone_keeps_the_other_restored_copy() {
+    let (mut cluster, value) = restore_two_hosts_beside_tombstone();
+    assert_eq!(read_recovered_copy(&mut cluster, A, VolumeId(7)), value);
+    cluster.run_for(TIMEOUT * 7);
+    assert_eq!(read_recovered_copy(&mut cluster, B, VolumeId(8)), value);
+}
+
+#[test]
+fn a_wiped_disk_beside_a_tombstone_keeps_the_other_restored_copy() {
+    let (mut cluster, value) = restore_two_hosts_beside_tombstone();
+    cluster.wipe_disk(A);
+    cluster.restore_all();
+    cluster.run_for(TIMEOUT * 7);
+    assert_eq!(read_recovered_copy(&mut cluster, B, VolumeId(7)), value);
+}
+
+#[test]
+fn a_tombstone_that_a_restore_has_replaced_deletes_no_restored_copy() {
+    let (mut cluster, [first, second], value) = delete_after_two_backups();
+    cluster.cut_power(C);
+    restore_host(&mut cluster, A, first);
+    cluster.run_for(TIMEOUT);
+    restore_host(&mut cluster, B, second);
+    cluster.start_node(C);
+    cluster.run_for(TIMEOUT * 7);
+    assert_eq!(cluster.list_replicas(VOLUME, B).len(), 1);
+    assert_eq!(read_recovered_copy(&mut cluster, A, VolumeId(7)), value);
 }

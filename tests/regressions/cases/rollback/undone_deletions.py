@@ -7,23 +7,23 @@ from harness.deployment import Deployment
 from harness.disks import remove_runtime_markers
 from harness.nbd_client import HandshakeRefused, NbdClient
 from harness.processes import run_command
-from harness.verdicts import check_promise, register_case, wait_until
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 MEMBERS = ("node1", "node2", "node3")
 
 
-def back_up_members(cluster):
+def back_up_members(cluster, members=MEMBERS):
     cluster.write_block("node1", "old")
     cluster.stop_nodes(*MEMBERS)
-    for node in map(cluster.nodes.get, MEMBERS):
+    for node in map(cluster.nodes.get, members):
         run_command("cp", "-a", node.data_directory, f"{node.data_directory}.backup")
     cluster.start_nodes(*MEMBERS)
 
 
-def restore_members(cluster):
+def restore_members(cluster, members=MEMBERS):
     """Leaves every node stopped."""
     cluster.stop_nodes(*cluster.nodes)
-    for node in map(cluster.nodes.get, MEMBERS):
+    for node in map(cluster.nodes.get, members):
         shutil.rmtree(node.data_directory)
         shutil.move(f"{node.data_directory}.backup", node.data_directory)
         remove_runtime_markers(node.state_directory)
@@ -86,6 +86,30 @@ def host_without_backup_starts_first():
     cluster.wait_until_healthy()
     has_no_problem = wait_until(lambda: not cluster.list_problem_kinds(), 20)
     check_promise(has_no_problem, f"status lists {cluster.list_problem_kinds()}")
+
+
+@register_case()
+def two_copies_beside_tombstone():
+    """node3 has no backup. A recovery from node1 must leave the copy on node2."""
+    cluster = Deployment(3)
+    volume_id = cluster.create_volume(size="16MiB")
+    back_up_members(cluster, MEMBERS[:2])
+    cluster.wait_until_healthy()
+    cluster.retry_cli("volume delete disk")
+    require_condition(
+        lambda: len(cluster.search_logs("deleting a replica")) == 3, 20, "the deletion"
+    )
+    restore_members(cluster, MEMBERS[:2])
+    cluster.start_nodes(*MEMBERS)
+    for name in MEMBERS[:2]:
+        cluster.volume_name = "disk"
+        cluster.recover_volume(f"--id {volume_id} --from {name}")
+        label = cluster.try_read_label(name)
+        check_promise(label == "old", f"the copy on {name} has {label=}")
+        has_deleted = wait_until(
+            lambda: len(cluster.search_logs("deleting a replica")) > 3, 3
+        )
+        check_promise(not has_deleted, f"the recovery from {name} deleted a copy")
 
 
 @register_case()

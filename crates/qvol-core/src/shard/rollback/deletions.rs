@@ -2,18 +2,25 @@
 //!
 //! A restore of the cluster undoes a deletion, and a host without a backup keeps its tombstone.
 //! Versions do not order the two histories. But a deletion removes a quorum of every config of its
-//! own history, so a replica that has missed it waits until its own voters confirm that they are gone.
+//! own history, so a replica that has missed it waits until its own voters show their tombstones.
+//! A voter that is merely gone shows nothing: it may have been wiped, or recovered as a new volume.
 
 use std::sync::Arc;
 
 use crate::shard::{acceptor::Replica, disk::Disk};
-use crate::{Member, ReplicaId, ReplicaStatus, Storage, VolumeConfig};
+use crate::{
+    Endpoint, Member, ReplicaId, ReplicaStatus, Storage, VolumeConfig,
+    protocol::message::TombstoneCheck,
+};
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct MissedDeletion {
     config: Arc<VolumeConfig>,
-    /// The voters of the replica's own config that no longer exist.
-    absent_voters: Vec<ReplicaId>,
+    /// Identifies the questions that `retired_voters` have answered. An earlier answer does not count,
+    /// because that host may have been restored since.
+    pass: u64,
+    /// The voters of the replica's own config that a tombstone has replaced.
+    retired_voters: Vec<ReplicaId>,
 }
 
 impl Replica {
@@ -25,7 +32,7 @@ impl Replica {
         let is_own_controller =
             self.is_intact() && own.version.epoch == epoch && self.record.promised == epoch;
         let has_lost_quorum = (self.missed_deletion.as_ref()).is_some_and(|missed| {
-            !own.has_quorum(|it| !missed.absent_voters.contains(&it.replica))
+            !own.has_quorum(|it| !missed.retired_voters.contains(&it.replica))
         });
         !own.outlives_deletion(deletion) && (own.is_deleted || is_own_controller || has_lost_quorum)
     }
@@ -37,7 +44,8 @@ impl Replica {
         if is_outlived || self.obeys_deletion(deletion) {
             return;
         }
-        let missed = MissedDeletion { config: deletion.clone(), absent_voters: Vec::new() };
+        let missed =
+            MissedDeletion { config: deletion.clone(), pass: 0, retired_voters: Vec::new() };
         self.missed_deletion.get_or_insert(missed);
         // A promise may always rise. If the voters are there, their next config outranks the deletion.
         if self.is_intact() && self.record.promised.number < deletion.version.epoch.number {
@@ -46,37 +54,51 @@ impl Replica {
         }
     }
 
-    /// Returns the other voters whose absence a missed deletion waits for.
-    pub fn list_awaited_voters(&self) -> impl Iterator<Item = &Member> {
-        let pair = self.missed_deletion.as_ref().zip(self.record.config.as_ref());
-        pair.into_iter().flat_map(|(missed, own)| {
-            (own.voters.iter().chain(&own.next_voters))
-                .filter(|it| it.replica != self.id && !missed.absent_voters.contains(&it.replica))
+    /// Returns the other voters that a missed deletion waits for, with the question to each.
+    pub fn list_tombstone_checks(&self) -> impl Iterator<Item = (&Member, TombstoneCheck)> {
+        let own = self.record.config.iter().filter(|_| self.missed_deletion.is_some());
+        own.flat_map(move |own| {
+            let voters = own.voters.iter().chain(&own.next_voters);
+            voters.filter(move |it| it.replica != self.id).map(|voter| {
+                let (volume, replica, min_version) = (own.volume, voter.replica, own.version);
+                (voter, TombstoneCheck { volume, replica, min_version })
+            })
         })
     }
 
-    /// Returns the missed deletion, if it was waiting for a voter that `is_absent`.
-    pub fn record_absent_voter(
+    /// Returns the missed deletion, if it was waiting for `shard` to confirm `check`.
+    pub fn record_retired_voter(
         &mut self,
-        is_absent: impl Fn(&Member) -> bool,
+        shard: Endpoint,
+        pass: u64,
+        check: TombstoneCheck,
     ) -> Option<Arc<VolumeConfig>> {
-        let voter = *self.list_awaited_voters().find(|it| is_absent(it))?;
+        self.list_tombstone_checks()
+            .find(|(voter, own)| Endpoint::from(**voter) == shard && *own == check)?;
         let missed = self.missed_deletion.as_mut()?;
-        missed.absent_voters.push(voter.replica);
+        if std::mem::replace(&mut missed.pass, pass) != pass {
+            missed.retired_voters.clear();
+        }
+        if !missed.retired_voters.contains(&check.replica) {
+            missed.retired_voters.push(check.replica);
+        }
         Some(missed.config.clone())
     }
 }
 
 impl ReplicaStatus {
-    /// Returns the newest config of `copies` of one volume if they are a quorum of it, in doubt or
-    /// not, and it is no deletion. No tombstone removes such copies.
+    /// Returns the newest config of `copies` of one volume if it is no deletion, and no tombstone can
+    /// remove them: in a quorum of it, each voter is among them, in doubt or not, or `lacks_tombstone`.
     pub fn find_undeleted_config<'a>(
         copies: impl Iterator<Item = &'a Self> + Clone,
+        lacks_tombstone: impl Fn(Member) -> bool,
     ) -> Option<&'a Arc<VolumeConfig>> {
         let configs = copies.clone().filter_map(|copy| copy.config.as_ref());
         configs.max_by_key(|config| config.version).filter(|config| {
             !config.is_deleted
-                && config.has_quorum(|voter| copies.clone().any(|it| it.replica == voter.replica))
+                && config.has_quorum(|voter| {
+                    copies.clone().any(|it| it.replica == voter.replica) || lacks_tombstone(voter)
+                })
         })
     }
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A removal in a table that an earlier release saved on this host applies to any disk with that slot, as it did in that release. A backup does not pass that on, since it may be another machine's.
 
-**Cost.** One more optional field. The label and the table have no version of their own, and 011c162 would refuse a higher one of the data directory, so none was raised.
+**Cost.** One more optional field. The table's [version](formats-changed-without-version.md) shows which release saved it.
 
 **Tests.** `upgrade/rolled_back_disks`, and `label_and_table_of_011c162_load_whole`, whose fixtures 011c162 wrote.

@@ -14,8 +14,11 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{Entry, IntentKind, PendingIntent, Revision, VolumeSpec};
 
 /// A node raises a lower version, and leaves a store with a higher one alone. A node of version 2
-/// would reuse a reserved name, and ignore the policy. Adding a field does not change it.
+/// would reuse a reserved name, and ignore the policy. Raising it ends a rolling upgrade, so intents
+/// have a version of their own.
 pub const FORMAT_VERSION: u32 = 4;
+/// The highest [`Intent::format_version`] that this release runs. Version 2 has [`VolumeSpec::import_marker`].
+pub const INTENT_VERSION: u32 = 2;
 
 /// Holds an [`Identity`].
 pub const IDENTITY_KEY: &str = "identity";
@@ -312,6 +315,9 @@ pub struct Intent {
     /// The [`VolumeConfig::predecessors`] of a create that is placed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub predecessors: Vec<VolumeId>,
+    /// The lowest version that has all of its fields, unless that is 1. See [`INTENT_VERSION`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format_version: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,8 @@
 //!
 //! `cluster-format-2.tar.gz` and `cluster-format-3.tar.gz` are the same for commit 63c5d30, in the sparse
 //! and the mapped layout. They also hold the state directories, with the markers and catalog caches.
-//! `cluster-format-6.tar.gz` and `cluster-format-7.tar.gz` are those of qvol 0.2.0.
+//! `cluster-format-6.tar.gz` and `cluster-format-7.tar.gz` are those of qvol 0.2.0, and
+//! `cluster-format-9.tar.gz` is that of commit 011c162.
 //!
 //! Never regenerate an archive. When a format changes, add one for the new version.
 
@@ -104,7 +105,17 @@ fn mapped_data_of_version_0_2_0_is_readable_and_writable() {
     check_fixture("cluster-format-7.tar.gz", 0);
 }
 
-fn check_fixture(archive_name: &str, table_count: usize) {
+#[test]
+fn data_of_commit_011c162_is_readable_and_writable() {
+    let cluster = check_fixture("cluster-format-9.tar.gz", 0);
+    let label_path = cluster.get_directory().join("nodes/node1/data/disk-label");
+    for path in [label_path, cluster.get_cache_directory("node1").join("disks.json")] {
+        let record: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        assert_eq!(record["format_version"], 2, "in {}", path.display());
+    }
+}
+
+fn check_fixture(archive_name: &str, table_count: usize) -> TestCluster {
     let directory = extract_fixture(archive_name);
     assert_eq!(list_table_files(directory.path()).len(), table_count);
     let mut expected = vec![0; VOLUME_BYTES];
@@ -147,6 +158,7 @@ fn check_fixture(archive_name: &str, table_count: usize) {
     cluster.control_nodes("kill", &NODES);
     cluster.control_nodes("start", &NODES);
     assert_volume_content(&cluster, "node3", &expected);
+    cluster
 }
 
 /// The tombstone that version 0.2.0 wrote for a volume on node1 to node3.

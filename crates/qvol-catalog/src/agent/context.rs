@@ -70,6 +70,9 @@ impl Context {
     pub fn build_intent(&self, action: Action) -> Intent {
         let history = Some(self.syncer.state.borrow().history);
         let (id, unix_time) = (self.io.generate_id(), self.io.get_time().as_secs());
-        Intent { id, unix_time, action, history, last_error: None, predecessors: Vec::new() }
+        let is_import =
+            matches!(&action, Action::Create { spec, .. } if spec.import_marker.is_some());
+        let (format_version, predecessors) = (is_import.then_some(2), Vec::new());
+        Intent { id, unix_time, action, history, last_error: None, predecessors, format_version }
     }
 }

@@ -99,6 +99,12 @@ async fn drive_intent(context: &Rc<Context>, mut intent: Intent, deadline: Durat
 
 /// Returns the intent's next state, or `None` if nothing is left for this task to do.
 async fn run_step(context: &Rc<Context>, intent: &Intent) -> Result<Option<Intent>, Failure> {
+    // This node would ignore the fields of that version, and drop them.
+    if let Some(version) = intent.format_version.filter(|version| *version > INTENT_VERSION) {
+        return Err(Failure::Cluster(format!(
+            "the intent has format version {version}, and this node reads only {INTENT_VERSION}: upgrade it"
+        )));
+    }
     match &intent.action {
         Action::Create { spec, placement: None } => {
             create::place_volume(context, intent, spec).await

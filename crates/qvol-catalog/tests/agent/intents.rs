@@ -29,6 +29,24 @@ fn create_in_a_new_cluster_waits_for_no_poll_or_report() {
 }
 
 #[test]
+fn intent_runs_only_up_to_the_known_format_version() {
+    let mut cluster = Cluster::new(4);
+    cluster.create_volume(0, "first", &[]).unwrap();
+    let versions = [None, Some(records::INTENT_VERSION), Some(records::INTENT_VERSION + 1)];
+    for (id, format_version) in (1..).zip(versions) {
+        let spec = build_spec(&format!("disk{id}"), &[]);
+        let action = records::Action::Create { spec, placement: None };
+        let mut text = serde_json::json!({ "id": id, "unix_time": 0, "action": action });
+        format_version.inspect(|version| text["format_version"] = (*version).into());
+        let key = serde_json::from_value::<records::Intent>(text.clone()).unwrap().get_key();
+        cluster.write_store(vec![(key, Some(text.to_string()))]);
+    }
+    cluster.run_for(from_secs(60));
+    assert_eq!(Vec::from_iter(cluster.list_intents().iter().map(|intent| intent.id)), [3]);
+    assert_eq!(cluster.list_volumes().len(), 3);
+}
+
+#[test]
 fn concurrent_creates_of_one_name_have_one_winner() {
     let mut cluster = Cluster::new(5);
     let tokens: Vec<_> =
@@ -326,6 +344,7 @@ fn clone_whose_image_no_host_has_is_refused_also_as_a_recorded_intent() {
         history: None,
         last_error: None,
         predecessors: Vec::new(),
+        format_version: None,
     };
     cluster.write_store(vec![(intent.get_key(), Some(serde_json::to_string(&intent).unwrap()))]);
     cluster.wait_until("the intent is removed", |cluster| cluster.list_intents().is_empty());

@@ -288,8 +288,8 @@ fn open_storage(
     let is_new = matches!(content, DirectoryContent::Unused | DirectoryContent::NewDevice);
     let lacks_id = content.get_own_label(identity).is_some_and(|label| label.id.is_none());
     if is_new || (slot.is_some() && (content.get_slot().is_none() || lacks_id)) {
-        let label =
-            Label { host: identity.name.clone(), slot, generation: identity.generation, id };
+        let (host, generation) = (identity.name.clone(), identity.generation);
+        let label = Label { host, slot, generation, id, ..Label::default() };
         match label.write(directory) {
             // A full disk must still open.
             Err(error) if slot == Some(content.get_slot().unwrap_or_default()) => {

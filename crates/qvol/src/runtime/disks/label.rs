@@ -13,9 +13,17 @@ use crate::runtime::{
 };
 
 const LABEL_FILE: DiskFile = DiskFile { name: "disk-label", record: DeviceRecord::Label };
+/// Of the label and of the table. Version 2 has the disks' ids and the table's generation.
+///
+/// A release reads the fields that it knows of any version, and writes its own. So a host can roll back,
+/// and a later release sees which fields were dropped. Any other change raises the directory's version.
+pub const DISK_RECORD_VERSION: u32 = 2;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Label {
+    /// See [`DISK_RECORD_VERSION`]. Version 1 records none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format_version: Option<u32>,
     pub host: String,
     /// `None` from the format until a node opens the disk.
     pub slot: Option<Slot>,
@@ -105,7 +113,7 @@ impl DirectoryContent {
 
 impl Label {
     pub fn write(&self, directory: &Path) -> anyhow::Result<()> {
-        let text = serde_json::to_string(self)? + "\n";
-        LABEL_FILE.write(directory, &text)
+        let label = Self { format_version: Some(DISK_RECORD_VERSION), ..self.clone() };
+        LABEL_FILE.write(directory, &(serde_json::to_string(&label)? + "\n"))
     }
 }

@@ -153,12 +153,13 @@ fn load_table(config: &NodeConfig, identity: &Identity) -> DiskTable {
     if table.generation.is_some_and(|generation| generation < identity.generation) {
         table = DiskTable::default();
     }
-    if table.generation.is_none() {
+    if table.format_version.is_none() {
         for entry in table.entries.values_mut() {
             entry.is_removed_by_slot = entry.mode == DiskMode::Removed;
         }
     }
-    DiskTable { generation: Some(identity.generation), ..table }
+    let format_version = Some(label::DISK_RECORD_VERSION);
+    DiskTable { format_version, generation: Some(identity.generation), ..table }
 }
 
 struct DiskManager {

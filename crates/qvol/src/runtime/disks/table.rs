@@ -37,6 +37,9 @@ impl DiskEntry {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DiskTable {
+    /// The [`super::label::DISK_RECORD_VERSION`] that last saved it. Version 1 records none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format_version: Option<u32>,
     pub entries: BTreeMap<Slot, DiskEntry>,
     /// The directories from `qvol disk add`, each with the id of its request.
     pub added_paths: BTreeMap<PathBuf, u64>,
@@ -281,7 +284,7 @@ mod tests {
     use super::*;
 
     fn build_state(host: &str, slot: Option<u8>) -> DirectoryState {
-        let label = Label { host: host.into(), slot: slot.map(Slot), generation: 0, id: None };
+        let label = Label { host: host.into(), slot: slot.map(Slot), ..Label::default() };
         DirectoryState::Read(DirectoryContent::Labeled(label))
     }
 
@@ -422,7 +425,7 @@ mod tests {
 
             // The host has lost its own table.
             let build_label =
-                |id| Label { host: "own".into(), slot: Some(Slot(0)), generation: 0, id };
+                |id| Label { host: "own".into(), slot: Some(Slot(0)), id, ..Label::default() };
             assert!(predecessor.is_removed_disk(&build_label(removed_id)));
             let state = DirectoryState::Read(DirectoryContent::Labeled(build_label(Some(1))));
             assert_eq!(start_host(&mut predecessor, &[("a", state)]), ["0"]);

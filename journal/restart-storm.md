@@ -157,7 +157,7 @@ Its two runs also had a stall of 0.9 and 1.1 s before any fault, against 0.05 to
 **The worse runs.** The build with counters, a few commits earlier, ran on a VM that waited for its host for 7 to 17% of its CPU time. It took 11.3 and 11.4 s with `--rebooted`, and 16.4 s without.
 In that last run, late answers tripled the queries and doubled the prepares. So the slack is small, and work still grows with lateness.
 
-**The costs.** For its first 20 s, an overloaded host's light writes pass through the peer's gateway, and one that a broken control link loses waits 500 ms for its retransmission.
+**The costs.** For its first 20 s, an overloaded host's light writes pass through the peer's gateway.
 A guest whose own host cannot reach a quorum waits while the members are starved, for up to 30 s after their start. That takes two faults.
 
 ### What stands in the way of 5 s

@@ -1,6 +1,6 @@
 //! The links of one thread, and their bounded send queues.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qvol_core::{
     Channel, Endpoint, MAX_MESSAGE_BYTES, Message, NodeId, VolumeId,
@@ -35,6 +35,8 @@ pub struct Link {
     pub backoff: Backoff,
     /// Whether the link is in `Links::ready_links`.
     pub is_ready: bool,
+    /// The data links whose messages this link has carried since it was last reported as down.
+    pub substituted_links: BTreeSet<LinkKey>,
     /// By volume and size. Messages are encoded only when the socket has room, so the queues of a
     /// volume's replicas share one copy of its data.
     queue: Scheduler<Option<VolumeId>, Envelope>,

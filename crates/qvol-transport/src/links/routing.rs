@@ -126,7 +126,14 @@ impl Links {
     /// gateway tries its own.
     pub(super) fn send_over_any_link(&mut self, node: NodeId, envelope: Envelope) {
         match self.peers.find_working_link(node) {
-            Some(key) => self.push_envelope(key, envelope),
+            Some(key) => {
+                if envelope.from == self.part && envelope.message.get_channel() == Channel::Data {
+                    let peer = Endpoint { node, part: envelope.to };
+                    let substituted = LinkKey { peer, channel: Channel::Data };
+                    self.peers.get_or_insert_link(key).substituted_links.insert(substituted);
+                }
+                self.push_envelope(key, envelope)
+            }
             None if self.part == Part::Gateway => self.metrics.dropped_messages += 1,
             None => self.post_mail(Part::Gateway, Mail::Outgoing(node, envelope)),
         }
@@ -191,7 +198,8 @@ impl Links {
     }
 
     /// Reports that link `key` is up or down. The shards share the control link, so they hear of it too.
-    pub(super) fn report_link_change(&mut self, LinkKey { peer, channel }: LinkKey, is_up: bool) {
+    pub(super) fn report_link_change(&mut self, key: LinkKey, is_up: bool) {
+        let LinkKey { peer, channel } = key;
         let event = match is_up {
             true => LinkEvent::Up { peer, channel },
             false => LinkEvent::Down { peer, channel },
@@ -201,6 +209,13 @@ impl Links {
             self.broadcast_mail(|| Mail::Event(event.clone()));
         }
         self.events.push(event);
+        // Their messages are lost too, and would otherwise wait for a retransmission timeout.
+        let link = self.peers.get_link(key).filter(|_| !is_up);
+        for other in link.map(|link| mem::take(&mut link.substituted_links)).unwrap_or_default() {
+            if other != key && self.peers.get_link(other).is_none_or(|link| link.sender.is_none()) {
+                self.events.push(LinkEvent::Down { peer: other.peer, channel: other.channel });
+            }
+        }
     }
 
     /// Applies `change` to the links of every thread.

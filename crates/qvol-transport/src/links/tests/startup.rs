@@ -110,3 +110,13 @@ fn overloaded_host_dials_a_data_link_after_its_start() {
     deliver(&mut a, &mut b, 1);
     assert_eq!([a.get_connection_count(), b.get_connection_count()], [2, 2]);
 }
+
+#[test]
+fn broken_control_link_reports_the_data_link_whose_messages_it_carried() {
+    let cluster = Cluster::new();
+    let (mut a, mut b) = start_overloaded_pair(&cluster);
+    deliver(&mut a, &mut b, 1);
+    let down = LinkEvent::Down { peer: b.id.into(), channel: Channel::Data };
+    drop(b);
+    run_until([&mut a], |[a]| a.events.contains(&down));
+}

@@ -297,6 +297,7 @@ impl Actor for GatewayActor {
             LinkEvent::Message { from, message } => self.gateway.handle_message(from, message),
             LinkEvent::Up { peer, channel } => self.gateway.handle_link_up(peer, channel),
             LinkEvent::Down { peer, channel } => self.gateway.handle_link_down(peer, channel),
+            LinkEvent::RelayedAnswer(peer) => self.gateway.handle_relayed_answer(peer),
         });
         // After the mail, so that a call sees what a shard has published before it.
         if has_requests {

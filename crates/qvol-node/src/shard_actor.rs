@@ -204,7 +204,7 @@ impl<S: Storage> Actor for ShardActor<S> {
         links.receive(iteration.instant, |event| match event {
             LinkEvent::Message { from, message } => self.handle_message(from, message),
             LinkEvent::Down { peer, channel } => self.shard.handle_link_down(peer, channel),
-            LinkEvent::Up { .. } => {}
+            LinkEvent::Up { .. } | LinkEvent::RelayedAnswer(_) => {}
         });
         links.set_overloaded(self.shard.is_overloaded());
         // Replies go first, because a submission to the disk can block.

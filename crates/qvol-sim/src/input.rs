@@ -31,6 +31,7 @@ pub(crate) enum Input {
     AnswerCheckByBoot(ClientCheck, String),
     Call(u64, Call, Duration),
     PathFaults(Arc<[PathFault]>),
+    RelayedAnswer(NodeId),
     Disks(std::collections::BTreeMap<Slot, qvol_core::DiskInfo>),
     Shutdown,
 }
@@ -70,6 +71,7 @@ impl Input {
             }
             Self::Call(token, call, timeout) => gateway.start_call(token, call, timeout),
             Self::PathFaults(faults) => gateway.set_path_faults(&faults),
+            Self::RelayedAnswer(peer) => gateway.handle_relayed_answer(peer),
             Self::Disks(disks) => gateway.set_disks(disks),
             Self::Shutdown => gateway.start_shutdown(),
         }

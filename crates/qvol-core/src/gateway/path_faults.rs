@@ -18,6 +18,12 @@ impl Context {
 }
 
 impl Gateway {
+    /// `peer` is late on its own link, and has just answered another host. A route trial follows, so an
+    /// early failover would only move its controllers away and back.
+    pub fn handle_relayed_answer(&mut self, peer: NodeId) {
+        self.context.suspicions.record_relayed_answer(peer, self.context.now);
+    }
+
     /// Takes the current [`crate::paths::PathSelector::list_faults`].
     pub fn set_path_faults(&mut self, faults: &Arc<[PathFault]>) {
         let context = &mut self.context;

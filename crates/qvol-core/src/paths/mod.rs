@@ -87,6 +87,8 @@ pub enum PathAction {
     CancelProbe(Probe),
     /// Replace the connections to this peer that take another route.
     SetRoute(NodeId, PeerRoute),
+    /// For [`crate::Gateway::handle_relayed_answer`].
+    ReportRelayedAnswer(NodeId),
 }
 
 /// A peer to which the direct path does not complete data.

@@ -94,6 +94,10 @@ struct Path {
     suspicion: Option<Suspicion>,
     /// The peer's scheduling delay, and when it was reported.
     peer_delay: Option<(Duration, Duration)>,
+    /// The last helper on a direct path that the peer has answered, with the precheck's id and the time.
+    answered_relay: Option<(NodeId, u64, Duration)>,
+    /// Of the last precheck to which the peer itself has replied.
+    replied_precheck_id: u64,
     /// The precheck whose silence alone has started the trial, or impaired the path. A late reply shows
     /// that a machine had paused, and that the path has lost nothing.
     silent_precheck: Option<u64>,
@@ -354,12 +358,21 @@ impl PathSelector {
     }
 
     pub fn record_precheck_reply(&mut self, from: NodeId, reply: PrecheckReply, now: Duration) {
+        let is_direct = self.get_route(from).relay.is_none();
         let Some(path) = self.paths.get_mut(&reply.peer) else { return };
         if let PrecheckResult::Answered(delay) = reply.result {
             path.peer_delay = Some((delay, now));
+            if from == reply.peer {
+                path.replied_precheck_id = reply.id;
+            } else if is_direct {
+                path.answered_relay = Some((from, reply.id, now));
+            }
         }
         if let Some(suspicion) = path.suspicion.as_mut().filter(|it| it.precheck.id == reply.id) {
             suspicion.precheck.record_reply(from, reply.result, now);
+            if from != reply.peer && matches!(reply.result, PrecheckResult::Answered(_)) {
+                self.actions.push(PathAction::ReportRelayedAnswer(reply.peer));
+            }
         }
         if path.silent_precheck.take_if(|id| *id == reply.id).is_some() {
             (path.is_trial_refuted, path.is_impaired, path.failed_trial_count) = (true, false, 0);
@@ -464,7 +477,12 @@ impl PathSelector {
     fn finish_trial(&mut self, peer: NodeId, verdict: Verdict, now: Duration) {
         let path = self.paths.entry(peer).or_default();
         let Some(trial) = &path.trial else { return };
-        let (symptom, fallback) = (trial.get_symptom(), trial.find_fallback());
+        let answered_relay = (path.answered_relay)
+            .filter(|(_, id, at)| {
+                *id > path.replied_precheck_id && now < *at + OBSERVATION_LIFETIME
+            })
+            .and_then(|(relay, ..)| path.route.relay.is_none().then_some(relay));
+        let (symptom, fallback) = (trial.get_symptom(), trial.find_fallback(answered_relay));
         path.cancel_probes(&mut self.actions);
         match symptom {
             Symptom::Slow => path.slow_trials.record(now),
@@ -546,7 +564,11 @@ impl PathSelector {
         let path = self.paths.entry(peer).or_default();
         path.cancel_probes(&mut self.actions);
         let Path { faults, urgent_trials, peer_delay, .. } = *path;
+        // One of many probes passes a lossy route by chance, so a new relay must pass the rechecks too.
+        let is_impaired =
+            path.is_impaired && route.relay.is_some() && route.relay != path.route.relay;
         *path = Path { route, faults, urgent_trials, peer_delay, used_at: now, ..Path::default() };
+        path.is_impaired = is_impaired;
         path.restart_rechecks(PROBE_INTERVAL, now);
         self.actions.push(PathAction::SetRoute(peer, route));
     }

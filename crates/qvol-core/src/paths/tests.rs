@@ -95,7 +95,7 @@ impl Fixture {
                         }
                     }
                     PathAction::StartProbe(probe) => {
-                        let result = measure(probe.relay);
+                        let result = measure(probe.relay).filter(|it| *it < PROBE_TIMEOUT);
                         self.probes.push((now + result.unwrap_or(PROBE_TIMEOUT), probe, result));
                         self.probe_count += 1;
                         if self.lossy_relays.contains(&probe.relay) {
@@ -104,6 +104,7 @@ impl Fixture {
                     }
                     PathAction::CancelProbe(probe) => self.probes.retain(|it| it.1 != probe),
                     PathAction::SetRoute(_, route) => self.relay_history.push(route.relay),
+                    PathAction::ReportRelayedAnswer(_) => {}
                 }
             }
         }
@@ -296,4 +297,22 @@ fn helpers_that_are_cut_off_too_do_not_hide_the_only_relay() {
     let mut fixture = Fixture::with_links(30);
     fixture.run(5000, Symptom::Stalled, |relay| relay.filter(|it| it.0 == 29).and(FAST));
     assert_eq!(fixture.relay_history, [Some(NodeId(29))]);
+}
+
+#[test]
+fn a_relay_that_passes_one_probe_does_not_end_an_impairment() {
+    let mut fixture = Fixture::new(3);
+    fixture.run(300, Symptom::Stalled, |_| None);
+    fixture.run(900, Symptom::Stalled, |relay| relay.and(FAST));
+    assert_eq!(fixture.relay_history, [Some(NodeId(2))]);
+    assert_eq!(fixture.selector.list_faults(), [PathFault { peer: PEER, relay: None }]);
+    fixture.run(4000, Symptom::Stalled, |relay| relay.and(FAST));
+    assert_eq!(fixture.selector.list_faults(), [PathFault { peer: PEER, relay: Some(NodeId(2)) }]);
+}
+
+#[test]
+fn a_relay_that_is_too_slow_for_a_probe_replaces_a_cut_path() {
+    let mut fixture = Fixture::with_links(3);
+    fixture.run(2000, Symptom::Stalled, |relay| relay.and(Some(PROBE_TIMEOUT * 2)));
+    assert_eq!(fixture.relay_history, [Some(NodeId(2))]);
 }

@@ -120,11 +120,13 @@ impl Trial {
         }
     }
 
-    /// If the current route has carried nothing, returns the one that has carried the most.
-    pub fn find_fallback(&self) -> Option<Option<NodeId>> {
+    /// If the current route has carried nothing, returns the one that has carried the most, or else
+    /// `answered_relay`. A relay that is short of CPU answers a precheck, but too late for any probe.
+    pub fn find_fallback(&self, answered_relay: Option<NodeId>) -> Option<Option<NodeId>> {
         let best =
             self.progress.iter().max_by_key(|(relay, progress)| (**progress, relay.is_none()));
-        best.map(|(relay, _)| *relay).filter(|_| !self.progress.contains_key(&self.current_relay))
+        (best.map(|(relay, _)| *relay).or(answered_relay.map(Some)))
+            .filter(|_| !self.progress.contains_key(&self.current_relay))
     }
 
     /// Returns the relay that has completed a probe while the current route has not.

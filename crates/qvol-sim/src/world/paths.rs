@@ -217,6 +217,9 @@ impl World {
                 let state = self.get_path_state(node).expect("the node runs");
                 state.probes.retain(|(_, other, _)| *other != probe);
             }
+            PathAction::ReportRelayedAnswer(peer) => {
+                self.push_input(node, Input::RelayedAnswer(peer))
+            }
             PathAction::SetRoute(peer_id, route) => {
                 let peer = self.get_node_index(peer_id);
                 self.get_path_state(node).expect("the node runs").symptoms.remove(&peer);

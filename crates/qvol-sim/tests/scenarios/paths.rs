@@ -87,3 +87,18 @@ fn a_controller_leaves_a_host_that_only_its_frontend_reaches() {
         assert_eq!(check_recovery(F, A, &[B, C, D, E], *defect), 1);
     }
 }
+
+/// A request and the probe that follows it both wait for TCP's retransmission, as now and then under loss.
+#[test]
+fn a_frontend_keeps_a_controller_that_answers_another_host() {
+    run_scenario_with(build_options(), |cluster| {
+        cluster.set_preferred_controller(F, A);
+        let client = cluster.attach_writer(F);
+        let epoch_count = cluster.count_epochs(VOLUME);
+        cluster.set_path_defect(F, A, PathDefect::Loss { percent: 100 });
+        assert!(cluster.time_write(client, X) <= MAX_WAIT);
+        cluster.run_for(PHASE_DURATION);
+        assert_eq!(cluster.count_epochs(VOLUME), epoch_count);
+        cluster.remove_path_defects();
+    });
+}

@@ -114,6 +114,8 @@ pub enum LinkEvent {
         from: Endpoint,
         message: Message,
     },
+    /// For [`qvol_core::Gateway::handle_relayed_answer`].
+    RelayedAnswer(NodeId),
 }
 
 /// `connection_count` and `queued_bytes` are gauges; the others count since the start.

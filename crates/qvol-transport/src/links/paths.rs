@@ -4,7 +4,8 @@ use qvol_core::{
     flow::SchedulingDelay,
     paths::{
         CPU_WAIT_FACTOR, PRECHECK_DELAY, PROBE_TIMEOUT, PathAction, PathFault, PathSelector,
-        PrecheckReply, Probe, ProbeProgress, RelayCandidates, STALL_TIMEOUT, Symptom,
+        PrecheckReply, PrecheckResult, Probe, ProbeProgress, RelayCandidates, STALL_TIMEOUT,
+        Symptom,
     },
 };
 
@@ -101,8 +102,9 @@ impl Paths {
 
     pub fn record_precheck_reply(&mut self, from: NodeId, reply: PrecheckReply, uptime: Duration) {
         self.selector.record_precheck_reply(from, reply, uptime);
-        // It may end a fault.
-        self.has_selector_input |= self.selector_deadline.is_some();
+        // It may end a fault, or postpone an early failover.
+        self.has_selector_input |=
+            self.selector_deadline.is_some() || matches!(reply.result, PrecheckResult::Answered(_));
     }
 
     pub fn record_progress(&mut self, probe: Probe, progress: ProbeProgress) {
@@ -335,6 +337,9 @@ impl Links {
                 }
                 PathAction::CancelProbe(probe) => self.cancel_probe(probe),
                 PathAction::SetRoute(peer, route) => self.apply_route(peer, route),
+                PathAction::ReportRelayedAnswer(peer) => {
+                    self.events.push(LinkEvent::RelayedAnswer(peer))
+                }
             }
         }
         let deadline = self.paths.selector.get_deadline().map(|uptime| self.start_time + uptime);

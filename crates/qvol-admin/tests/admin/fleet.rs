@@ -25,6 +25,8 @@ pub struct Fleet {
     pub hosts_with_failed_disks: BTreeSet<NodeId>,
     /// How long each of these hosts takes to answer.
     pub answer_delays: BTreeMap<NodeId, Duration>,
+    /// Runs once, when a host is asked to sync. `ok-to-stop` does that after its first survey.
+    pub on_first_sync: Option<fn(&mut Fleet)>,
     /// The catalog's own calls are among them.
     pub calls: Vec<Call>,
     pub policy: qvol_core::ClusterPolicy,
@@ -325,6 +327,11 @@ impl NodeClient for FleetNode {
                 tokio::time::sleep(timeout + Duration::from_secs(3600)).await;
                 on_result(Err(CallError::Timeout));
             })),
+        }
+        if matches!(call, Call::Host(_, HostCall::SyncDisks))
+            && let Some(change) = fleet.on_first_sync.take()
+        {
+            change(&mut fleet);
         }
         fleet.calls.push(call);
     }

@@ -1,6 +1,6 @@
 //! `ok-to-stop` and the live resync limits.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use qvol_admin::{ErrorKind, HostSelection, ProblemKind, ResyncLimitsRequest};
 use qvol_core::{
@@ -255,21 +255,6 @@ fn stop_of_a_running_host_involves_only_the_hosts_of_its_volumes() {
     assert_eq!(BTreeSet::from_iter(list_called_hosts(&server)), expected);
 }
 
-/// Applies `change` to the fleet once a host has been asked to sync, which follows the first survey.
-fn change_after_first_survey(server: &TestServer, change: fn(&mut Fleet)) {
-    let node = Arc::downgrade(&server.node);
-    std::thread::spawn(move || {
-        while let Some(node) = node.upgrade() {
-            let mut fleet = node.0.lock().unwrap();
-            if fleet.calls.iter().any(|call| matches!(call, Call::Host(_, HostCall::SyncDisks))) {
-                return change(&mut fleet);
-            }
-            drop(fleet);
-            std::thread::yield_now();
-        }
-    });
-}
-
 #[test]
 fn stop_accepts_volumes_that_are_behind_at_different_times() {
     let mut fleet = Fleet::new(5);
@@ -277,7 +262,7 @@ fn stop_accepts_volumes_that_are_behind_at_different_times() {
     fleet.add_volume("second", [3, 4, 0]);
     fleet.get_controller("first").members[1].state = MemberState::Stale;
     let server = TestServer::start(fleet);
-    change_after_first_survey(&server, |fleet| {
+    server.lock_fleet().on_first_sync = Some(|fleet| {
         fleet.get_controller("first").members[1].state = MemberState::Complete;
         fleet.get_controller("second").members[1].state = MemberState::Stale;
     });
@@ -293,7 +278,7 @@ fn stop_does_not_count_on_a_disk_that_returns_after_the_syncs() {
     fleet.silence_host(2);
     fleet.hosts_with_failed_disks.insert(get_node_id(2));
     let server = TestServer::start(fleet);
-    change_after_first_survey(&server, |fleet| {
+    server.lock_fleet().on_first_sync = Some(|fleet| {
         fleet.get_controller("vm").members[1].state = MemberState::Complete;
         fleet.silent_hosts.clear();
     });

@@ -24,7 +24,7 @@ pub struct TestServer {
     pub address: String,
     pub read_only_url: String,
     pub directory: TempDir,
-    pub node: Arc<FleetNode>,
+    node: Arc<FleetNode>,
     _store: TcpListener,
     _shutdown: oneshot::Sender<()>,
 }

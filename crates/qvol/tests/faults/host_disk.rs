@@ -9,7 +9,7 @@ use std::{
 };
 
 use qvol_check::check::{Endpoint, LoadOptions};
-use rustix::process::Signal;
+use rustix::{net::sockopt::socket_peercred, process::Signal};
 
 use crate::{
     common::*,
@@ -48,7 +48,10 @@ fn spawn_host(scenario: &Scenario) -> (TestProcess, UnixDatagram) {
     let nbd_socket = scenario.get_node(HOST).nbd_socket;
     wait_until("the node listens", || {
         assert!(process.is_running(), "{}", process.read_log());
-        UnixStream::connect(&nbd_socket).is_ok()
+        // The `socket-closer` of a killed predecessor may still hold that one's listener.
+        UnixStream::connect(&nbd_socket).is_ok_and(|stream| {
+            socket_peercred(stream).unwrap().pid.as_raw_pid() == process.get_pid().cast_signed()
+        })
     });
     (process, socket)
 }

@@ -12,8 +12,8 @@ the check finds the host's frontends without a new field, also those of an earli
 A later independent test found three more guests that only their records show: an idle one whose node had restarted, one that had only read, and one behind a silent
 `qvol attach` that the restarted hosts had forgotten. These records now count, and a guest's frontend that no host knows may be any host's.
 
-**Left.** A silent guest that has only read does not count while another guest has the role, because the `handover` that ends its record would fence both.
+A guest that has only read counts too while another has the role. A `handover` would fence both, so `unfence` now ends its record.
 
 **Cost.** A guest behind a forgotten `qvol attach` blocks every host's removal until its `handover`. The guests of a dead host need their `handover` before its removal. A repeated removal needs the store, and voids the name's invitations.
 
-**Tests.** `removals.host_with_running_guest`, `removals.host_with_guest_that_only_its_record_shows` and `removals.invited_host_is_removed_again`.
+**Tests.** `removals.host_with_running_guest`, `removals.host_with_guest_that_only_its_record_shows`, `removals.host_with_reader_beside_other_guest` and `removals.invited_host_is_removed_again`.

@@ -22,8 +22,8 @@ A fix needs a second record of the changed blocks, such as a second copy of each
 **Failed punches.** Their space was also leaked for good. Now the replica's punches pause, and each checkpoint resumes them (`punches::punches_that_keep_failing_pause_until_the_next_checkpoint`).
 Both tests fail without the fix.
 
-**Also open.** At two voters, a bad sector on a source with lasting defects makes its unwritten blocks corrupt at version 1, which the other voter's version 0 does not repair.
-They give EIO until they are written: the case's `flipped` variant. Doubt would make the whole volume unavailable instead.
+**Unwritten blocks.** At two voters, a bad sector on a source with lasting defects made its unwritten blocks corrupt at version 1, which outranked the other voter's version 0, and gave EIO.
+In a recovered volume, a complete member's unwritten block now repairs that version: the case's `flipped` variant. Such a member's answer alone would have decided the read anyway.
 
 **Tests that showed nothing.** While the source repeats the reads of its unreadable page, the other voter answers the guest. And a page that was rewritten after the recovery is no longer salvaged.
 

@@ -274,18 +274,19 @@ fn diagnose_state(volume: &VolumeReport) -> Option<(ProblemKind, &'static str, S
                 true => format!("{action}; {condition}, run {recover}"),
                 false => format!("{action}; the outage may be only a pause, so repeat the command"),
             };
-            let intact = list_nodes(|it| {
-                it.role == ReplicaRole::Voter
-                    && it.state != ReplicaState::Unreachable
-                    && it.fault.is_none()
-            });
-            let has_majority =
-                2 * intact.len() > list_nodes(|it| it.role == ReplicaRole::Voter).len();
             let action = if !misplaced.is_empty() {
                 format!("return the data directory of {} to that host", misplaced.join(" or "))
-            } else if has_majority && volume.controller.is_none() && !unreachable.is_empty() {
+            } else if volume.has_intact_majority()
+                && volume.controller.is_none()
+                && !unreachable.is_empty()
+            {
+                let step = if without_disk.is_empty() {
+                    "start"
+                } else {
+                    "check the data and state disks of"
+                };
                 format!(
-                    "start {}. A majority answers, so check its links; after a reboot, it also waits \
+                    "{step} {}. A majority answers, so check its links; after a reboot, it also waits \
                      until a client opens the volume",
                     unreachable.join(" or ")
                 )

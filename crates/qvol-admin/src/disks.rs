@@ -1,4 +1,4 @@
-//! The disks of all hosts: their report, and the routes that change them. Nothing here needs the store.
+//! The disks of all hosts: their report, and the routes that change them. With one host down, nothing here needs the store.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -308,7 +308,11 @@ async fn find_empty_disk(service: &Service, path: &DiskPath) -> ApiResult<Option
     })?;
     let unlocated = match disk.state {
         DiskState::Opening | DiskState::Failed => {
-            service.find_unlocated_volume(&survey, &volumes, node, StoreAccess::Optional).await?
+            // With the other two replicas silent, only the store can show a volume.
+            let silent_count = survey.list_silent_hosts().iter().filter(|it| **it != node).count();
+            let access =
+                if silent_count < 2 { StoreAccess::Optional } else { StoreAccess::Required };
+            service.find_unlocated_volume(&survey, &volumes, node, access).await?
         }
         _ => None,
     };
@@ -318,7 +322,7 @@ async fn find_empty_disk(service: &Service, path: &DiskPath) -> ApiResult<Option
         (0, _) => match survey.find_image_dependent(&volumes, node, Some(*slot)) {
             Some(volume) => format!(
                 "may have the last copy of the image of {volume}; wait until `qvol image list` \
-                 shows another whole copy, or delete that clone"
+                 shows another whole and intact copy, or delete that clone"
             ),
             None => return Ok(Some(disk)),
         },

@@ -169,8 +169,8 @@ impl Survey {
         })
     }
 
-    /// Returns a clone whose image no disk has whole, except perhaps the disk `slot` of `node`, or any
-    /// of its disks. That disk need not have a replica of the clone. The survey must cover all hosts.
+    /// Returns a clone whose image no disk has whole and intact, except perhaps the disk `slot` of `node`,
+    /// or any of its disks. That disk need not have a replica of the clone. The survey must cover all hosts.
     pub(crate) fn find_image_dependent<'a>(
         &self,
         volumes: &'a [SurveyedVolume],
@@ -182,19 +182,21 @@ impl Survey {
             let mut shards = host.shards.iter().filter(|(own, _)| is_selected(node, own.0));
             shards.any(|(_, state)| *state != ShardState::Running)
         });
-        let (mut selected_images, mut other_copies) = (BTreeSet::new(), BTreeSet::new());
+        // Whether the best copy of each image is intact. A silent disk may have such a copy.
+        let (mut selected_copies, mut other_copies) = (BTreeMap::new(), BTreeMap::new());
         for (holder, own_slot, copy) in self.list_image_copies() {
-            let id = copy.origin.get_id();
-            match is_selected(holder, own_slot) {
-                true => _ = selected_images.insert(id),
-                false => other_copies.extend(copy.content.map(|content| (id, content.hash))),
+            let (id, is_intact) = (copy.origin.get_id(), copy.corrupt_block_count == 0);
+            if is_selected(holder, own_slot) {
+                *selected_copies.entry(id).or_default() |= is_intact;
+            } else if let Some(content) = copy.content {
+                *other_copies.entry((id, content.hash)).or_default() |= is_intact;
             }
         }
         let is_dependent = |volume: &&SurveyedVolume| {
             volume.config.as_ref().and_then(|it| it.image.as_ref()).is_some_and(|image| {
                 let id = image.get_id();
-                (is_silent || selected_images.contains(&id))
-                    && !other_copies.contains(&(id, image.content.hash))
+                let selected = if is_silent { Some(&true) } else { selected_copies.get(&id) };
+                selected > other_copies.get(&(id, image.content.hash))
             })
         };
         volumes.iter().find(is_dependent).map(|volume| volume.report.name.as_str())

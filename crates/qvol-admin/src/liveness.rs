@@ -130,6 +130,14 @@ impl VolumeReport {
         self.replicas.iter().any(|it| it.may_be_late() && it.liveness == Liveness::Alive)
     }
 
+    /// Whether a majority of the voters answers without a fault.
+    pub(crate) fn has_intact_majority(&self) -> bool {
+        let voters = self.replicas.iter().filter(|replica| replica.role == ReplicaRole::Voter);
+        let is_intact =
+            |it: &&ReplicaReport| it.state != ReplicaState::Unreachable && it.fault.is_none();
+        2 * voters.clone().filter(is_intact).count() > voters.count()
+    }
+
     /// For a volume that does not serve: whether a report may advise an irreversible command.
     pub(crate) fn is_outage_confirmed(&self) -> bool {
         let voters = self.replicas.iter().filter(|replica| replica.role == ReplicaRole::Voter);

@@ -159,7 +159,11 @@ pub(crate) fn add_deletion_advice(
     use ProblemKind::{VolumeUnavailable, VolumeUnknown};
     let outages =
         problems.iter_mut().filter(|it| matches!(it.kind, VolumeUnavailable | VolumeUnknown));
-    let is_confirmed = || !volume.is_serving() && volume.report.is_outage_confirmed();
+    let is_confirmed = || {
+        !volume.is_serving()
+            && !volume.report.has_intact_majority()
+            && volume.report.is_outage_confirmed()
+    };
     for Problem { action, .. } in outages.filter(|_| is_confirmed()) {
         let command = format_delete_command(volume);
         *action = match recovered_names.get(&volume.location.volume) {

@@ -338,9 +338,19 @@ impl Service {
             ApiError::refused(format!("cannot delete {selector} without a majority: {cause}"))
         })?;
         let volume_id = volume.location.volume;
+        let copies = survey.list_copies(volume_id);
+        if let Some(recovered) =
+            find_corrupt_recovery(&survey, volume_id).filter(|_| !copies.is_empty())
+        {
+            return Err(ApiError::refused(format!(
+                "cannot delete {selector} without a majority: {recovered} has a corrupt block, which \
+                 the copy on {} may have intact. Recover that copy too, or overwrite the block",
+                survey.get_name(copies[0].0)
+            )));
+        }
         Ok(AbandonmentPlan {
             volume_id,
-            copies: describe_copies(&survey, &survey.list_copies(volume_id)),
+            copies: describe_copies(&survey, &copies),
             lost_nodes: list_lost_nodes(&survey, volume.list_possible_hosts()),
         })
     }
@@ -501,6 +511,17 @@ fn choose_copy(
         "has the replicas {}; pass one of these ids to --from",
         Vec::from_iter(descriptions).join(" and ")
     ))
+}
+
+/// Returns a volume that was recovered from `origin`, and has a corrupt block on each voter. It cannot
+/// repair that from the other copies of `origin`, which include the retained replicas.
+fn find_corrupt_recovery(survey: &Survey, origin: VolumeId) -> Option<&str> {
+    let mut statuses = survey.answers.values().flat_map(|host| &host.volumes);
+    let status = statuses.find(|status| {
+        let mut voters = status.members.iter().filter(|it| it.is_voter);
+        status.config.recovered_from == Some(origin) && voters.all(|it| it.has_corrupt_blocks)
+    })?;
+    Some(&status.config.name)
 }
 
 fn is_intact(copy: &ReplicaStatus) -> bool {

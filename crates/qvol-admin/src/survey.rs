@@ -12,7 +12,7 @@ use qvol_core::{
 
 use crate::{
     frontends::Frontends,
-    liveness::Witnesses,
+    liveness::{MIN_OUTAGE_DURATION, Witnesses},
     names::NameGroup,
     surveyed_volume::SurveyedVolume,
     writer_reports::{
@@ -325,6 +325,9 @@ impl Survey {
         let controller_view = member_status.map(|status| status.state);
         let has_answered = self.has_shard_answered(member);
         let is_voter = config.has_voter(member.replica);
+        let mut absences = replicas.iter().map(|status| status.controller_absence);
+        let may_be_starting =
+            !replicas.is_empty() && absences.all(|it| it < Some(MIN_OUTAGE_DURATION));
         let fault = match (own_status.map(|status| &status.condition), controller_view) {
             _ if self.catalog.policy.is_banned(member.node, member.host_generation) => {
                 Some(ReplicaFault::Lost)
@@ -344,8 +347,8 @@ impl Survey {
                 Some(ReplicaFault::Lost)
             }
             (_, Some(MemberState::Full)) => Some(ReplicaFault::Full),
-            // A learner may have been created after its host answered.
-            (None, None) if is_voter => Some(ReplicaFault::Lost),
+            // A learner, or a voter of a new volume, may have been created after its host answered.
+            (None, None) if is_voter && !may_be_starting => Some(ReplicaFault::Lost),
             _ => None,
         };
         let known_commit_index = replicas.iter().map(|status| status.commit_index).max();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use qvol_catalog::{Operation, OperationReply};
-use qvol_core::{ClientName, NodeId, ReplicaStatus, VolumeLocation};
+use qvol_core::{ClientName, ClientRecord, NodeId, ReplicaStatus, VolumeLocation};
 use qvol_transport::credentials::{Identity, Role};
 
 use super::check_stop;
@@ -54,17 +54,28 @@ pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
         tenant: None,
         ..service.credentials.get_identity()
     };
-    if let Some(volume) = find_guest_volume(&survey, &volumes, &identity) {
+    let frontends = list_frontends_of(&survey, &identity);
+    let is_own = |id: NodeId| id == node || frontends.contains(&id);
+    let names = Vec::from_iter(frontends.iter().map(|id| survey.get_name(*id)));
+    let has_session =
+        |volume: &&SurveyedVolume| volume.report.frontends.iter().any(|it| names.contains(it));
+    let guest = find_guest(&volumes, is_own).or_else(|| {
+        let name = &volumes.iter().find(has_session)?.report.name;
+        Some((name, format!("qvol volume handover {name}")))
+    });
+    if let Some((volume, command)) = guest {
         return Err(ApiError::refused(format!(
             "a client uses volume {volume} through the node or the `qvol attach` of host {name}; \
-             migrate or stop it or, if it is gone, run `qvol volume handover {volume}`"
+             migrate or stop it or, if it is gone, run `{command}`"
         )));
     }
-    if let Some(volume) = find_volume_of_unknown_frontend(&survey, &volumes) {
+    // Hosts forget a silent `qvol attach` when they restart, and its certificate is then unknown.
+    let known = survey.list_frontends();
+    let is_unknown = |id: NodeId| id.is_frontend() && !known.contains_key(&id);
+    if let Some((volume, command)) = find_guest(&volumes, is_unknown) {
         return Err(ApiError::refused(format!(
             "a guest uses volume {volume} through a silent frontend, which may be a `qvol attach` \
-             of host {name}; retry once it runs or, if the guest is gone, run \
-             `qvol volume handover {volume}`"
+             of host {name}; retry once it runs or, if the guest is gone, run `{command}`"
         )));
     }
     if !survey.has_listed_replicas(node)
@@ -78,58 +89,43 @@ pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
     if let Some(volume) = survey.find_image_dependent(&volumes, node, None) {
         return Err(ApiError::refused(format!(
             "host {name} may have the last copy of the image of {volume}; wait until \
-             `qvol image list` shows another whole copy, or delete that clone"
+             `qvol image list` shows another whole and intact copy, or delete that clone"
         )));
     }
     let removal_count = catalog.policy.count_removals();
     service.execute_intent(Operation::RemoveHost { name, removal_count }).await
 }
 
-/// Returns a volume with a guest on the node of `host`, or on a `qvol attach` that has its
-/// certificate, or with any client on such an attach or on the silent node.
-fn find_guest_volume<'a>(
-    survey: &Survey,
-    volumes: &'a [SurveyedVolume],
-    host: &Identity,
-) -> Option<&'a str> {
+/// Returns each `qvol attach` that has the certificate of `host`, and its node if that is silent.
+fn list_frontends_of(survey: &Survey, host: &Identity) -> BTreeSet<NodeId> {
     let attaches = (survey.list_frontends().into_values())
         .filter(|it| host.get_node_id(Some(&it.status.instance)) == Ok(it.id));
     let node = NodeId::from_name(&host.name);
     let silent_node = Some(node).filter(|node| !survey.answers.contains_key(node));
-    let frontends = BTreeSet::from_iter(attaches.map(|it| it.id).chain(silent_node));
-    let names = Vec::from_iter(frontends.iter().map(|id| survey.get_name(*id)));
-    let has_client = |volume: &&SurveyedVolume| {
-        volume.report.frontends.iter().any(|name| names.contains(name))
-            || list_guest_frontends(volume).any(|id| id == node || frontends.contains(&id))
-    };
-    volumes.iter().find(has_client).map(|volume| volume.report.name.as_str())
+    attaches.map(|it| it.id).chain(silent_node).collect()
 }
 
-/// Returns a volume with a guest on a `qvol attach` that no host reports, so that its certificate is
-/// unknown. Hosts forget a silent one when they restart.
-fn find_volume_of_unknown_frontend<'a>(
-    survey: &Survey,
-    volumes: &'a [SurveyedVolume],
-) -> Option<&'a str> {
-    let known = survey.list_frontends();
-    let is_unknown = |id: NodeId| id.is_frontend() && !known.contains_key(&id);
-    let volume = volumes.iter().find(|volume| list_guest_frontends(volume).any(is_unknown))?;
-    Some(&volume.report.name)
-}
-
-/// Returns the frontends in the guests' records. A guest needs no connection to count, because an
-/// idle one reconnects only at its next request.
-fn list_guest_frontends(volume: &SurveyedVolume) -> impl Iterator<Item = NodeId> {
-    let records = volume.config.iter().map(|it| &it.writer).flat_map(|writer| {
-        let writers = (writer.holders.iter().chain(writer.get_successor_record()))
-            .filter(|it| writer.guest_id.is_some() && it.client.name != ClientName::Plain);
-        // Beside a guest with the role, the handover that ends a reader's record would fence both.
-        let has_guest_holder = writer.holders.iter().any(|it| it.client.is_guest());
-        let readers =
-            writer.readers.iter().filter(move |it| it.client.is_guest() && !has_guest_holder);
-        writers.chain(readers)
-    });
-    records.map(|record| record.session.frontend)
+/// Returns a volume with the record of a guest whose frontend `is_selected`, and the command that ends
+/// that record. A guest needs no connection to count, because an idle one reconnects only at its next request.
+fn find_guest(
+    volumes: &[SurveyedVolume],
+    is_selected: impl Fn(NodeId) -> bool,
+) -> Option<(&String, String)> {
+    volumes.iter().find_map(|volume| {
+        let (name, writer) = (&volume.report.name, &volume.config.as_ref()?.writer);
+        let is_selected = |record: &&ClientRecord| is_selected(record.session.frontend);
+        let has_writer = (writer.holders.iter().chain(writer.get_successor_record()))
+            .filter(is_selected)
+            .any(|it| writer.guest_id.is_some() && it.client.name != ClientName::Plain);
+        let reader = writer.readers.iter().filter(is_selected).find(|it| it.client.is_guest());
+        if !has_writer
+            && let client = &reader?.client
+            && writer.is_revoked_reader(client)
+        {
+            return Some((name, format!("qvol volume unfence {name} '{client}'")));
+        }
+        Some((name, format!("qvol volume handover {name}")))
+    })
 }
 
 /// Whether a check fails without an answer of the store.

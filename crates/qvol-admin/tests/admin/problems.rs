@@ -259,3 +259,29 @@ fn read_only_listener_reports_a_tenants_corrupt_image_only_by_its_id() {
     assert!(!text.contains("secret") && !text.contains("golden"), "{text}");
     assert_contains(&text, &format!("image {id}"));
 }
+
+#[test]
+fn voters_that_a_new_volume_lacks_are_lost_only_after_10_s() {
+    for (seconds, is_lost) in [(None, false), (Some(1), false), (Some(10), true)] {
+        let mut fleet = build_fleet([0, 1, 2]);
+        fleet.remove_controller("vm");
+        fleet.get_replica(0, "vm").controller_absence = seconds.map(std::time::Duration::from_secs);
+        (1..3).for_each(|index| fleet.get_host(index).replicas.clear());
+        let problems = TestServer::start(fleet).client.get_status().unwrap().problems;
+        for command in ["volume recover", "--without-majority"] {
+            let is_advised = problems.iter().any(|it| it.action.contains(command));
+            assert_eq!(is_advised, is_lost, "{problems:?}");
+        }
+    }
+}
+
+#[test]
+fn majority_beside_a_failed_disk_gets_no_advice_to_delete_or_to_start_the_host() {
+    let mut fleet = build_fleet([0, 1, 2]);
+    fleet.remove_controller("vm");
+    fleet.get_host(2).replicas.clear();
+    fleet.get_host(2).shards.insert(Slot(0), ShardState::Opening);
+    let problem = find_problem(fleet, "volume_unavailable");
+    assert_contains(&problem, "check the data and state disks of host2");
+    assert!(!problem.contains("qvol volume"), "{problem}");
+}

@@ -197,7 +197,8 @@ impl Export<'_> {
         let path = file.path.clone();
         let mut chain = Chain::open(tools, file, false)?;
         let checksum = chain.read_disk(|_, _| Ok(()))?;
-        if chain.labels.checksum.is_none() {
+        // Each recovery gives an incomplete snapshot the same id, but its own content.
+        if chain.labels.checksum.is_none() || snapshot.is_incomplete {
             let bar = create_progress_bar(snapshot.size_bytes, "{percent}%")?;
             let expected = self.compute_checksum(tools, snapshot, bar)?;
             ensure!(checksum == expected, "{} differs from its snapshot", path.display());

@@ -79,6 +79,28 @@ def host_with_guest_that_only_its_record_shows(variant):
 
 
 @register_case()
+def host_with_reader_beside_other_guest():
+    """The reader is disconnected, and its record must end without a fence of the writer."""
+    cluster = Deployment(4)
+    export = f"disk:{cluster.create_volume()}"
+    reader = cluster.connect_client("node4", f"{export}@reader")
+    reader.read_label(0)
+    writer = cluster.connect_client("node1", f"{export}@writer")
+    writer.write_block(0)
+    cluster.kill_nodes("node4")
+    require_condition(
+        lambda: "node4" not in cluster.read_json("volume show disk")["frontends"],
+        60,
+        "the end of the session",
+    )
+    removal = cluster.try_cli("host remove node4", via="node1")
+    check_promise(removal.returncode == REFUSED, removal.text)
+    cluster.retry_cli("volume unfence disk reader", via="node1")
+    cluster.retry_cli("host remove node4", via="node1")
+    writer.write_block(1)
+
+
+@register_case()
 def invited_host_is_removed_again():
     cluster = Deployment(4)
     cluster.create_volume()
@@ -142,3 +164,24 @@ def status_warns_before_the_last_seed_stops():
         cluster.run_cli(f"host drain {name}")
     kinds = cluster.list_problem_kinds()
     check_promise("no_live_seed" in kinds, f"with every seed drained: {kinds=}")
+
+
+@register_case()
+def disk_of_unlisted_volume_without_store():
+    """The disk of node2 does not open, and the volume's other two hosts are down."""
+    cluster = Deployment(4)
+    cluster.etcd.kill()
+    options = "--generate-name --size 1MiB --nodes node2,node3,node4"
+    name = cluster.retry_cli(f"volume create job {options}").stdout.strip()
+    cluster.write_block("node2", export=name)
+    (cluster.directory / "second").mkdir()
+    cluster.retry_cli(f"disk add node2 {cluster.directory}/second")
+    cluster.kill_nodes("node2", "node3", "node4")
+    directory = cluster.nodes["node2"].data_directory
+    directory.rename(directory.with_name("unmounted"))
+    cluster.start_nodes("node2")
+    require_condition(
+        lambda: cluster.get_host("node2")["state"] == "up", 20, "the start of node2"
+    )
+    removal = cluster.try_cli("disk remove node2 0", via="node1")
+    check_promise("store" in removal.text and removal.returncode != 0, removal.text)

@@ -102,3 +102,32 @@ def recovery_while_a_learner_copies_the_image():
     )
     check_promise(outcome is True, f"the read of an image block gave {outcome}")
     cluster.retry_cli("host remove node4")
+
+
+@register_case()
+def removal_of_host_with_last_intact_block():
+    """node4 has the image but no replica, and is down. One block is corrupt on the other hosts."""
+    cluster, members = DevCluster(4), ("node1", "node2", "node3")
+    cluster.create_volume(size="16MiB")
+    cluster.write_block("node1")
+    cluster.run_cli("snapshot create disk golden")
+    cluster.run_cli("image publish disk/golden --hosts 4")
+    cluster.run_cli(f"volume clone disk/golden vm --nodes {','.join(members)}")
+    cluster.retry_cli("volume delete disk")
+    time.sleep(6)
+    cluster.stop_nodes(*cluster.nodes)
+    for node in map(cluster.nodes.get, members):
+        [image_map] = (it for it in read_maps(node.data_directory) if it.runs)
+        flip_bit(*locate_address(node.data_directory, image_map.runs[0].address))
+    cluster.start_nodes(*members)
+    cluster.wait_until_healthy("vm")
+    cluster.run_cli("volume scrub vm")
+    require_condition(
+        lambda: "data_corrupt" in cluster.list_problem_kinds(), 30, "the damage"
+    )
+    removal = cluster.try_cli("host remove node4")
+    check_promise("last copy of the image" in removal.text, removal.text)
+    cluster.start_nodes("node4")
+    cluster.retry_cli("host remove node4")
+    label = cluster.try_read_label("node1", "vm")
+    check_promise(label == "data", f"the clone has {label=}")

@@ -239,6 +239,12 @@ impl WriterState {
         find_record(self.list_unfenced_records().filter(|record| record.client.is_guest()), client)
     }
 
+    /// Whether `client` is a guest that read before another ID took the volume. It can never write.
+    pub fn is_revoked_reader(&self, client: &ClientId) -> bool {
+        client.get_guest_name().is_some_and(|name| self.has_other_guest_id(name))
+            && find_record(&self.readers, client).is_some()
+    }
+
     fn has_other_guest_id(&self, name: &GuestName) -> bool {
         self.guest_id.as_ref().is_some_and(|id| *id != name.id)
     }

@@ -308,11 +308,16 @@ impl WriterChange {
         Ok(())
     }
 
-    /// Ends the fences of `clients` on an operator's word.
+    /// Ends the fences of `clients` on an operator's word, or their records as revoked readers.
     pub fn unfence_clients(&mut self, clients: &[ClientId]) -> Result<(), Refusal> {
-        if let Some(client) = clients.iter().find(|client| !self.state.is_fenced(client)) {
+        let (readers, fenced): (Vec<_>, Vec<_>) =
+            clients.iter().partition(|client| self.state.is_revoked_reader(client));
+        if let Some(client) = fenced.into_iter().find(|client| !self.state.is_fenced(client)) {
             return Err(Refusal::NotFenced(Box::new(client.clone())));
         }
+        (self.state.readers).retain(|it| {
+            !(it.client.is_guest() && readers.iter().any(|client| client.may_be(&it.client)))
+        });
         self.state.fences.retain(|fence| !clients.iter().any(|it| it.may_be(&fence.client)));
         // Their writes may still be on their way.
         self.number_at_last_write = self.last_number;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use qvol_admin::{Client, GuestExport, VolumeReport};
+use qvol_admin::{Client, ClientRole, GuestExport, VolumeReport};
 use qvol_core::{VolumeId, VolumeSelector};
 
 use super::{
@@ -164,8 +164,13 @@ pub struct UnfenceArgs {
 impl UnfenceArgs {
     pub fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let (name, selector) = (&self.volume.name, client.pin_volume(&self.volume.to_selector())?);
-        let fenced_clients = client.get_selected_volume(&selector)?.fenced_clients;
-        let clients = self.clients.iter().map(|text| find_client(name, text, &fenced_clients));
+        let volume = client.get_selected_volume(&selector)?;
+        let readers = volume
+            .clients
+            .into_iter()
+            .filter(|it| it.role == ClientRole::Reader && !it.is_connected);
+        let candidates = Vec::from_iter(readers.map(|it| it.id).chain(volume.fenced_clients));
+        let clients = self.clients.iter().map(|text| find_client(name, text, &candidates));
         let clients = clients.collect::<anyhow::Result<Vec<_>>>()?;
         let text = format!("unfenced on {name}: {}", clients.join(" "));
         client.unfence_clients(&selector, clients)?;

@@ -214,6 +214,9 @@ impl Read {
         }
         let MergedRuns { runs: mut merged, lacks_second_copy, has_read_error } =
             merge_runs(self.replies.iter().map(|reply| &reply.runs[..]), self.get_blocks());
+        if self.config.recovered_from.is_some() {
+            merged.iter_mut().for_each(|run| self.restore_unwritten_block(run));
+        }
         let has_answered = |it: &Follower| it.is_lost() || self.has_reply(it.get_member());
         let has_all_replies = group.get_followers().iter().all(has_answered);
         let lacks_reachable_member =
@@ -259,6 +262,19 @@ impl Read {
                 merged.iter().filter(|run| run.is_corrupt()).map(BlockRun::get_blocks).collect(),
             ),
         })
+    }
+
+    /// A recovery's source reports each block of a lost map page as corrupt at version 1, even an
+    /// unwritten one. If a complete member has that block as unwritten, `run` gets its content.
+    fn restore_unwritten_block(&self, run: &mut BlockRun) {
+        let complete = self.replies.iter().filter(|reply| reply.is_complete);
+        let mut copies = complete.filter_map(|reply| find_run(&reply.runs, run.first_block));
+        if run.is_corrupt()
+            && run.version == 1
+            && let Some(copy) = copies.find(|copy| copy.version == 0 && !copy.is_corrupt())
+        {
+            run.content = copy.slice(run.get_blocks()).content;
+        }
     }
 
     /// Asks the repair sources that have not read the blocks for the layer of `version`, for up to

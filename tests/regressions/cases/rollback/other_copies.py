@@ -1,0 +1,90 @@
+"""A recovery makes one copy a volume. The other copies may have what that one lacks."""
+
+import shutil
+
+from harness.deployment import Deployment
+from harness.disks import remove_runtime_markers
+from harness.processes import run_command
+from harness.verdicts import check_promise, register_case, require_condition
+
+REFUSED = 5
+
+
+def delete_markers(node):
+    """Puts the replicas of the stopped `node` in doubt."""
+    remove_runtime_markers(node.state_directory)
+    for marker_path in list(node.state_directory.rglob("*.marker")):
+        marker_path.unlink()
+
+
+@register_case()
+def source_has_corrupt_block():
+    """Only the copies in doubt have the block intact, and nothing has read it on node1."""
+    cluster = Deployment(3)
+    volume_id = cluster.create_volume(size="16MiB")
+    cluster.write_block("node1")
+    for name in cluster.nodes:
+        cluster.find_block(name)
+    # The WAL no longer repairs the block once it has been written back.
+    cluster.write_block("node1", "other", index=1)
+    for name in cluster.nodes:
+        cluster.find_block(name, "other", 1)
+    cluster.stop_nodes(*cluster.nodes)
+    cluster.corrupt_block("node1")
+    delete_markers(cluster.nodes["node2"])
+    delete_markers(cluster.nodes["node3"])
+    cluster.start_nodes(*cluster.nodes)
+    cluster.recover_volume("--from node1 --allow-single-copy")
+    assert cluster.try_read_label("node1") == "EIO"
+    require_condition(
+        lambda: any(
+            it["has_corrupt_blocks"] for it in cluster.show_volume()["replicas"]
+        ),
+        20,
+        "the report of the corrupt block",
+    )
+    command = f"volume delete disk --id {volume_id} --without-majority"
+    deletion = cluster.try_cli(command)
+    check_promise(deletion.returncode == REFUSED, deletion.text)
+
+    damaged_name, cluster.volume_name = cluster.volume_name, "disk"
+    cluster.recover_volume("--from node2")
+    assert cluster.try_read_label("node2") == "data"
+    cluster.write_block("node1", export=damaged_name)
+    cluster.retry_cli(command)
+
+
+@register_case()
+def export_of_other_incomplete_snapshot():
+    """Two recoveries from different backups give one snapshot id different content."""
+    cluster = Deployment(3)
+    cluster.create_volume(size="16MiB")
+    sources = ["node1", "node2"]
+    for name in sources:
+        cluster.write_block(name, name)
+        cluster.find_block(name, name)
+        cluster.stop_nodes(name)
+        directory = cluster.nodes[name].data_directory
+        run_command("cp", "-a", directory, f"{directory}.backup")
+        cluster.start_nodes(name)
+        cluster.wait_until_healthy()
+    cluster.write_block("node3")
+    cluster.retry_cli("snapshot create disk daily")
+    cluster.find_block("node3")
+    cluster.stop_nodes(*cluster.nodes)
+    for node in map(cluster.nodes.get, sources):
+        shutil.rmtree(node.data_directory)
+        shutil.move(f"{node.data_directory}.backup", node.data_directory)
+    cluster.start_nodes(*cluster.nodes)
+
+    def export_snapshot(name):
+        path = cluster.directory / "daily.qcow2"
+        return cluster.try_cli(f"snapshot export {name}/daily {path}")
+
+    first_name = cluster.recover_volume("--from node1")
+    cluster.volume_name = "disk"
+    second_name = cluster.recover_volume("--from node2")
+    for _ in range(2):
+        assert export_snapshot(first_name).returncode == 0
+    result = export_snapshot(second_name)
+    check_promise(result.returncode == REFUSED, result.text)

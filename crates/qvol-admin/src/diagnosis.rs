@@ -71,6 +71,7 @@ pub fn build_status(
     problems.extend(split_groups::list_split_volumes(survey).into_iter().map(diagnose_split));
     problems.extend(PathFaults::new(survey).diagnose(survey));
     problems.extend(survey.list_disks(&volumes).iter().filter_map(disks::diagnose_drain));
+    problems.extend(names::diagnose_missed_deletions(survey, &volumes));
     problems.extend(diagnose_duplicates(survey));
     problems.extend(crate::images::diagnose_images(survey));
     problems.extend(diagnose_suspension(survey));
@@ -185,7 +186,12 @@ fn diagnose_volume_in_racks(volume: &VolumeReport, failed_racks: &FailedRacks<'_
             ProblemKind::ImportUnfinished,
             format!("volume {name}"),
             "its import is unfinished, so no client can open it".into(),
-            format!("repeat `qvol volume import`, or run `qvol volume delete {name}`"),
+            match volume.writing_clients.is_empty() {
+                true => format!("repeat `qvol volume import`, or run `qvol volume delete {name}`"),
+                false => format!(
+                    "if the import has ended, run `qvol volume delete {name} --force`, and repeat it"
+                ),
+            },
         ));
     }
     problems.extend(crate::writer_reports::diagnose_writer(volume));

@@ -1,11 +1,11 @@
 //! Classifies the volumes of one name. There is one, unless a host has missed a deletion, the store
 //! has lost the name, or a release before 0.3.0 has reused it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use qvol_core::{VolumeConfig, VolumeId, VolumeState};
 
-use crate::{survey::Survey, surveyed_volume::SurveyedVolume, *};
+use crate::{liveness::MIN_OUTAGE_DURATION, survey::Survey, surveyed_volume::SurveyedVolume, *};
 
 /// The volumes that have one name and are not known to be deleted.
 pub struct NameGroup<'a> {
@@ -142,6 +142,36 @@ impl NameGroup<'_> {
         }
         problems
     }
+}
+
+/// Reports each copy of a deleted volume that `volumes` lacks, and that has long waited for its voters.
+pub(crate) fn diagnose_missed_deletions(
+    survey: &Survey,
+    volumes: &[SurveyedVolume],
+) -> Vec<Problem> {
+    let deleted = survey.answers.values().flat_map(|host| &host.deleted_volumes);
+    let mut hidden: HashSet<&VolumeId> = deleted.collect();
+    volumes.iter().for_each(|volume| _ = hidden.remove(&volume.location.volume));
+    let copies = (survey.answers.values())
+        .flat_map(|host| host.list_running_replicas().map(move |copy| (&host.host.name, copy)))
+        .filter(|(_, it)| {
+            it.controller_absence >= Some(MIN_OUTAGE_DURATION) && hidden.contains(&it.volume)
+        });
+    let problems = copies.filter_map(|(host, copy)| {
+        let VolumeConfig { name, volume, voters, .. } = copy.config.as_deref()?;
+        let silent = voters.iter().find(|voter| !survey.has_shard_answered(**voter))?;
+        let silent = survey.get_name(silent.node);
+        Some(Problem::new(
+            ProblemKind::LeftoverVolume,
+            format!("volume {name}"),
+            format!("it was deleted, and its copy on {host} stays until {silent} confirms that"),
+            format!(
+                "start {silent} with its disk or, if nothing in the copy is needed, run \
+                 `qvol volume delete {name} --id {volume} --without-majority`"
+            ),
+        ))
+    });
+    problems.collect()
 }
 
 /// Returns the name of each recovered volume, by the id of its source.

@@ -355,8 +355,8 @@ impl Service {
         })
     }
 
-    /// Covers a volume that neither a host nor the catalog lists: one that is abandoned already, that
-    /// only a silent host has reported, or whose create lost all its hosts.
+    /// Covers a volume that neither a host nor the catalog lists: one that is deleted or abandoned
+    /// already, that only a silent host has reported, or whose create lost all its hosts.
     async fn plan_unlisted_abandonment(
         &self,
         survey: &Survey,
@@ -364,6 +364,11 @@ impl Service {
     ) -> Option<AbandonmentPlan> {
         let volume_id = selector.id?;
         let plan = AbandonmentPlan { volume_id, copies: Vec::new(), lost_nodes: Vec::new() };
+        let mut copies = survey.list_copies(volume_id);
+        copies.retain(|(_, copy)| copy.config.as_ref().is_some_and(|it| it.name == selector.name));
+        if survey.is_deleted(volume_id) && !copies.is_empty() {
+            return Some(AbandonmentPlan { copies: describe_copies(survey, &copies), ..plan });
+        }
         if survey
             .catalog
             .abandoned_volumes

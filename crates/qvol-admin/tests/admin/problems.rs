@@ -276,6 +276,20 @@ fn voters_that_a_new_volume_lacks_are_lost_only_after_10_s() {
 }
 
 #[test]
+fn unfinished_import_with_a_recorded_writer_needs_a_forced_delete() {
+    let mut fleet = build_fleet([0, 1, 2]);
+    let config = std::sync::Arc::make_mut(&mut fleet.get_controller("vm").config);
+    config.add_import_marker(SnapshotId(1));
+    let mut report = TestServer::start(fleet).client.list_volumes().unwrap().remove(0);
+    let is_force_advised = |report: &qvol_admin::VolumeReport| {
+        qvol_admin::diagnose_volume(report)[0].action.contains("delete vm --force")
+    };
+    assert!(!is_force_advised(&report));
+    report.writing_clients.push("importer".into());
+    assert!(is_force_advised(&report));
+}
+
+#[test]
 fn majority_beside_a_failed_disk_gets_no_advice_to_delete_or_to_start_the_host() {
     let mut fleet = build_fleet([0, 1, 2]);
     fleet.remove_controller("vm");

@@ -113,6 +113,33 @@ def two_copies_beside_tombstone():
 
 
 @register_case()
+def missed_deletion_beside_silent_voter():
+    """node3 has the controller, and misses the deletion. Its copy then waits for node2."""
+    cluster = Deployment(3)
+    cluster.create_volume(size="16MiB")
+    with cluster.connect_at_controller("node3"):
+        pass
+    cluster.kill_nodes("node3")
+    cluster.retry_cli("volume delete disk --force", via="node1")
+    cluster.kill_nodes("node2")
+    cluster.start_nodes("node3")
+
+    def find_action():
+        problems = cluster.query_json("status", "node1").get("problems", [])
+        leftovers = (it for it in problems if it["kind"] == "leftover_volume")
+        return next((it["action"] for it in leftovers), None)
+
+    action = wait_until(find_action, 40)
+    check_promise(action and "start node2" in action, f"status advises {action=}")
+    cluster.retry_cli(action.split("`")[1].removeprefix("qvol "), via="node1")
+    require_condition(
+        lambda: not any(it["replica_count"] for it in cluster.read_json("disk list")),
+        20,
+        "the deletion of the copy",
+    )
+
+
+@register_case()
 def declaration_by_earlier_release():
     """011c162 does not raise the epoch in `declare-exact`, so the tombstone's is the higher one."""
     cluster = Deployment(3, program="QVOL_011C162")

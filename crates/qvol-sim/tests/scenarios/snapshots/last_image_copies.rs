@@ -56,6 +56,38 @@ fn an_unused_copy_is_kept_while_a_clones_disk_fetches_it() {
 }
 
 #[test]
+fn a_replica_in_doubt_that_makes_room_leaves_the_last_intact_block_of_its_image() {
+    const DATA_BYTES: u64 = 8 << 20;
+    let options = WorldOptions { host_count: 3, ..build_options() };
+    let cluster = &mut Cluster::new(options, DATA_BYTES);
+    let writer = cluster.attach_writer(A);
+    let last_block = DATA_BYTES / 4096 - 1;
+    let value = cluster.write(writer, last_block);
+    let snapshot = snapshot_volume(cluster, VOLUME, "golden");
+    let image = cluster.try_publish_image(A, VOLUME, &snapshot, &[A, B, C], TIMEOUT);
+    cluster.create_clone(&image.expect("the image is published"), DATA_BYTES, &[A, B, C]);
+    release_volume(cluster, VOLUME, writer);
+    delete_volume(cluster, VOLUME);
+    let writer = cluster.add_pinned_client(A, CLONE);
+    fill_volume(cluster, writer, DATA_BYTES - (256 << 10));
+    cluster.wait_until_healthy(CLONE);
+    cluster.run_for(TIMEOUT);
+
+    let old = cluster.list_replicas(CLONE, C)[0];
+    corrupt_images(cluster, &[A, B], last_block);
+    let conditions = DiskConditions { capacity_bytes: 14 << 20, ..Default::default() };
+    cluster.set_disk_conditions(C, conditions);
+    cluster.copy_directory(C);
+    cluster.allow_deletion(old);
+    cluster.start_node(C);
+    cluster.run_until(15 * TIMEOUT, |world| world.get_progress(old).is_none());
+    assert!(cluster.get_config(CLONE).has_voter(old.replica), "it was replaced, not released");
+    // An unused image is freed after 60 s.
+    cluster.run_for(15 * TIMEOUT);
+    assert_eq!(cluster.read(writer, last_block), value);
+}
+
+#[test]
 fn copies_that_lack_their_hash_serve_their_data_and_none_of_their_holes() {
     run_clone_scenario(|cluster, Fixture { image, values, writer }| {
         release_volume(cluster, CLONE, writer);

@@ -14,7 +14,7 @@ And after a revert to a snapshot of 0.1.0, deleting the markers as the runbook s
 **Then a longer wait while no client asks.** After the 4 s, the voter still refuses each pre-vote that is marked idle, until `replace_delay`. A candidate marks it if its host has had no query for the volume in 2 s, so a client that reaches any member ends the wait within a second.
 A replica without a controller sends the same query as a client, and at first that ended every wait. Its host now sends none while its candidate hears a quorum.
 The first version lost the write in about a quarter of the real runs: the returning holder granted a pre-vote before it had reported, and the voter obeyed the prepare that followed. A prepare or a client's pre-vote now ends the wait only after 0.75 s.
-If the holder crashed before it stored the stamp, its report ends the wait without evidence. That remainder is from reading: `machine_without_client_or_delay` did not show it in eight runs.
+If the holder crashed before it stored the stamp, its report ends the wait without evidence: [another bug](reverted-machine-beats-voter-without-stamp.md).
 The wait has a limit, because the dead host's replicas must be replaced. Pre-votes of 0.3.0 are never idle.
 
 **Cost.** If a volume needs a rebooted host while its third is dead, it serves 4 s after that start, not 0.5 s. If nobody asks for it, it has no controller for up to `replace_delay`: status calls it unavailable, its third replica is rebuilt that much later,

@@ -203,6 +203,7 @@ fn run_takeover(
                     cohort_history,
                     witnessed,
                     elapsed_times: None,
+                    needs_all_voters: false,
                 };
                 ReplicaReply::Promise(Box::new(build_promise(address.epoch, promise)))
             }

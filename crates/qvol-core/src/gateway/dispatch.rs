@@ -4,7 +4,7 @@ use super::Gateway;
 use crate::{
     ControllerMessage, Endpoint, FrontendMessage, HostCall, Location, Member, Message, NameQuery,
     NodeId, Part, ReplicaAddress, ReplicaReply, SessionAddress, Slot, VolumeCall, VolumeId,
-    compute_name_hash, gateway::controller::Controller, gateway::shard_calls::Caller,
+    gateway::shard_calls::Caller,
 };
 
 impl Gateway {
@@ -189,10 +189,7 @@ impl Gateway {
                 self.elections.record_start(volume, context.now);
             }
             if let Some(takeover) = takeover {
-                self.candidates.remove(&volume);
-                self.active_controllers.insert(volume);
-                self.controller_names.insert((compute_name_hash(&takeover.config.name), volume));
-                self.controllers.insert(volume, Controller::new(context, takeover));
+                self.start_controller(takeover);
             }
         }
     }

@@ -5,9 +5,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::{Gateway, candidate::Candidate};
+use super::{
+    Gateway,
+    candidate::{Candidate, Takeover},
+    controller::Controller,
+};
 use crate::{
-    Epoch, VolumeConfig, VolumeId,
+    Epoch, ReplicaReply, VolumeConfig, VolumeId, compute_name_hash,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL},
 };
 
@@ -115,7 +119,9 @@ impl Gateway {
         elections.extend(renewing.map(|it| (it.get_config().clone(), Some(it.get_epoch()))));
         let context = &mut self.context;
         if let Some(candidate) = self.candidates.get_mut(&volume) {
-            if candidate.is_viable(context, !elections.is_empty()) {
+            if let Some(takeover) = candidate.poll_takeover(context) {
+                return self.start_controller(takeover);
+            } else if candidate.is_viable(context, !elections.is_empty()) {
                 candidate.retransmit(context);
                 context.routes.postpone_query(volume, context.now);
             } else {
@@ -127,6 +133,20 @@ impl Gateway {
                 self.start_candidacy(&config, handover_from, handover_from.is_none());
             }
         }
+    }
+
+    pub(super) fn start_controller(&mut self, takeover: Takeover) {
+        let volume = takeover.config.volume;
+        self.candidates.remove(&volume);
+        self.active_controllers.insert(volume);
+        self.controller_names.insert((compute_name_hash(&takeover.config.name), volume));
+        let excluded_voter = takeover.excluded_voter;
+        let mut controller = Controller::new(&mut self.context, takeover);
+        if let Some(voter) = excluded_voter {
+            tracing::warn!(%volume, "only one voter has a committed write, so a disk was rolled back");
+            controller.handle_reply(&mut self.context, voter, ReplicaReply::Lost);
+        }
+        self.controllers.insert(volume, controller);
     }
 
     pub(super) fn start_candidacy(

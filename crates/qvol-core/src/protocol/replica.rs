@@ -241,6 +241,10 @@ pub struct Promise {
     pub witnessed: Vec<(NodeId, WitnessedStamp)>,
     /// The age of the last lease that reported progress, and that lease's times.
     pub elapsed_times: Option<(Duration, ElapsedTimes)>,
+    /// The machine may have been reverted, and each other voter has answered since its start. One
+    /// of them may have a write that this replica has lost, and no stamp to show it.
+    #[serde(default)]
+    pub needs_all_voters: bool,
 }
 
 /// How much a replica takes, and where its entries spend their time. See `docs/flow-control.md`.

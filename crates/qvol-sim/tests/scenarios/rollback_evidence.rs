@@ -666,3 +666,33 @@ fn the_wait_for_a_voter_ends_with_replace_delay() {
         assert!(!cluster.list_voters().contains(&A));
     });
 }
+
+/// A's power fails before it has stored B's stamp, or even seen it, so only A's log shows the writes.
+#[test]
+fn a_reverted_machine_loses_no_write_of_a_voter_that_returns_without_evidence() {
+    let check = |writer, write_count, crash_delay_ms, return_delay_ms| {
+        run_scenario(|cluster| {
+            let client = cluster.attach_writer(writer);
+            cluster.write(client, X);
+            cluster.cut_power(C);
+            cluster.run_for(from_millis(5000));
+            let snapshot = cluster.take_snapshot(B).unwrap();
+            let value = (0..write_count).map(|_| cluster.write(client, X)).max().unwrap();
+            cluster.remove_client(client);
+            cluster.run_for(from_millis(crash_delay_ms));
+            cluster.list_nodes().for_each(|node| cluster.cut_power(node));
+            cluster.restore_snapshot(snapshot);
+            [C, B].into_iter().for_each(|node| cluster.start_node(node));
+            cluster.run_for(from_millis(return_delay_ms));
+            cluster.start_node(A);
+            assert_eq!(cluster.read_via(C, X), value);
+        });
+    };
+    for writer in [A, B, D] {
+        for (write_count, crash_delay_ms) in [(3, 0), (1, 300)] {
+            for return_delay_ms in [0, 1000, 10_270] {
+                check(writer, write_count, crash_delay_ms, return_delay_ms);
+            }
+        }
+    }
+}

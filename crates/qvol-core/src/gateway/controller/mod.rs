@@ -66,7 +66,8 @@ pub(crate) struct Controller {
 
 impl Controller {
     pub fn new(context: &mut Context, takeover: Takeover) -> Self {
-        let Takeover { config, previous_epoch, commit_index, recovered, elapsed_times } = takeover;
+        let Takeover { config, previous_epoch, commit_index, recovered, elapsed_times, .. } =
+            takeover;
         let membership = Membership::new(context, &elapsed_times);
         let role = WriterRole::new(&config);
         let mut replication = Replication::new(context, config, commit_index, recovered);

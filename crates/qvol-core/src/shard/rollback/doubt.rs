@@ -1,6 +1,8 @@
 //! What this process knows about whether one replica has lost state. The record holds the verdict.
 
-use crate::Epoch;
+use std::time::Duration;
+
+use crate::{Epoch, shard::context::Context};
 
 #[derive(Clone, Debug, Hash)]
 enum Origin {
@@ -18,6 +20,8 @@ pub(crate) struct Doubt {
     is_damaged: bool,
     contradicting_epoch: Option<Epoch>,
     needs_comparison: bool,
+    /// When the first prepare arrived that followed the witness reports of all other voters.
+    checked_prepare_at: Option<Duration>,
 }
 
 impl Doubt {
@@ -27,6 +31,7 @@ impl Doubt {
             is_damaged: false,
             contradicting_epoch: None,
             needs_comparison: false,
+            checked_prepare_at: None,
         }
     }
 
@@ -36,6 +41,18 @@ impl Doubt {
 
     pub fn may_be_rolled_back(&self) -> bool {
         !matches!(self.origin, Origin::Created)
+    }
+
+    pub fn record_checked_prepare(&mut self, now: Duration) {
+        self.checked_prepare_at.get_or_insert(now);
+    }
+
+    /// See [`crate::Promise::needs_all_voters`]. It lapses, so that candidates that wait for a voter
+    /// cannot keep displacing each other.
+    pub fn needs_all_voters(&self, context: &Context) -> bool {
+        let is_recent = |at| context.get_elapsed(at) < context.settings.failure_timeout * 2;
+        matches!(self.origin, Origin::Recovered(_))
+            && self.checked_prepare_at.is_some_and(is_recent)
     }
 
     /// The replica is complete under `promised`. Returns whether the volume has thereby continued,

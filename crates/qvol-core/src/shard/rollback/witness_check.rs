@@ -74,10 +74,16 @@ impl RollbackCheck {
     pub fn awaits_voter(
         &mut self,
         context: &Context,
-        replicas: &Replicas,
+        replicas: &mut Replicas,
         id: ReplicaId,
         request: &ReplicaRequest,
     ) -> bool {
+        if matches!(request, ReplicaRequest::Prepare)
+            && let Some(replica) = replicas.get_mut(&id)
+            && replica.list_witnessing_voters().all(|voter| self.is_checked(context, voter.into()))
+        {
+            replica.doubt.record_checked_prepare(context.now);
+        }
         let replica = replicas.get(&id).filter(|_| !self.awaited_voters.is_empty());
         let is_awaited = |voter: Member| self.awaited_voters.contains(&voter.into());
         let Some(replica) = replica.filter(|it| it.list_witnessing_voters().any(is_awaited)) else {

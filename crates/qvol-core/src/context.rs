@@ -14,6 +14,7 @@ use crate::{
     gateway::frontend::Suspicions,
     incident::Incidents,
     paths::PathFault,
+    timing::QUERY_LIFETIME,
 };
 
 /// The longest that a search waits for the links of a starting host.
@@ -244,6 +245,7 @@ impl Context {
 
     /// As [`Self::locate_volume`], for a client or a command. Overload does not delay its first search.
     pub fn locate_awaited_volume(&mut self, volume: VolumeId) {
+        self.routes.record_demand(volume, self.now);
         self.advance_route(volume, true);
     }
 
@@ -254,18 +256,32 @@ impl Context {
         if self.routes.record_wait(volume, self.get_search_postponement(volume), self.now) {
             self.searches.request_target(SearchTarget::Volume(volume), is_awaited, self.now);
         }
-        self.ask_route(volume);
+        self.send_queries(volume);
     }
 
     /// Asks the nodes that a search has found, at once.
     pub fn follow_hint(&mut self, hint: &VolumeLocation) {
         self.routes.add_search_result(hint, self.now);
-        self.ask_route(hint.volume);
+        self.send_queries(hint.volume);
     }
 
+    /// Asks the route's nodes where the volume is, for a client or a command.
     pub fn ask_route(&mut self, volume: VolumeId) {
+        self.routes.record_demand(volume, self.now);
+        self.send_queries(volume);
+    }
+
+    fn send_queries(&mut self, volume: VolumeId) {
+        let awaited_at = self.routes.get(volume).and_then(|route| route.awaited_at);
+        let is_awaited = awaited_at.is_some_and(|at| self.get_elapsed(at) <= QUERY_LIFETIME);
         for node in self.routes.start_query(volume, self.get_min_query_interval(), self.now) {
-            self.send(node, Message::Locate(volume));
+            // Another release may not know `LocateOrphan`, and a frontend may not send it.
+            let hosts = &self.directory.get_catalog().hosts;
+            let find_release = |node| hosts.get(&node).map(|host| &host.release);
+            let is_known = find_release(self.id).is_some_and(|it| find_release(node) == Some(it));
+            let query =
+                if is_known && !is_awaited { Message::LocateOrphan } else { Message::Locate };
+            self.send(node, query(volume));
         }
     }
 

@@ -21,6 +21,8 @@ pub(crate) const CONNECTED_TIMEOUT: Duration = LEASE_INTERVAL.saturating_mul(3);
 pub(crate) const HOUSEKEEPING_INTERVAL: Duration = LEASE_INTERVAL.saturating_mul(4);
 /// A replica that no controller has claimed for this long asks whether it is still a member.
 pub(crate) const ORPHAN_DELAY: Duration = Duration::from_secs(2);
+/// A client that waits for a volume asks again within this time, and so does a candidate.
+pub(crate) const QUERY_LIFETIME: Duration = Duration::from_secs(2);
 /// An idle volume's leases are renewed in one of this many rounds, and last that much longer.
 pub(crate) const IDLE_LEASE_ROUNDS: u32 = 8;
 pub(crate) const IDLE_LEASE_INTERVAL: Duration = LEASE_INTERVAL.saturating_mul(IDLE_LEASE_ROUNDS);

@@ -37,7 +37,9 @@ pub(crate) struct Route {
     answered_at: Vec<(NodeId, Duration)>,
     backoff: Backoff,
     queried_at: Option<Duration>,
-    pub used_at: Duration,
+    used_at: Duration,
+    /// When a client or a command of this node last needed the controller.
+    pub awaited_at: Option<Duration>,
     /// When a controller was first and last needed, since one was last confirmed.
     wait: Option<(Duration, Duration)>,
 }
@@ -167,6 +169,10 @@ impl Routes {
         let since = wait.map_or(now, |(since, _)| since);
         route.wait = Some((since, now));
         now >= since + SEARCH_DELAY + postponement
+    }
+
+    pub fn record_demand(&mut self, volume: VolumeId, now: Duration) {
+        self.by_volume.entry(volume).and_modify(|route| route.awaited_at = Some(now));
     }
 
     /// As [`Self::add_hint`], and new nodes may be asked at once.

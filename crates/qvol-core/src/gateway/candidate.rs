@@ -10,13 +10,11 @@ use crate::{
     flow::Backoff,
     incident::check_invariant,
     protocol::elapsed::ElapsedTimes,
-    timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL},
+    timing::{LEASE_INTERVAL, QUERY_LIFETIME, RETRANSMIT_INTERVAL},
 };
 
 /// Far longer than an fsync in a reboot storm, because giving up costs a new epoch.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A client that waits for a volume asks again within this time, and so does a candidate.
-const QUERY_LIFETIME: Duration = Duration::from_secs(2);
 /// Failovers further apart than this, in seconds, are unrelated.
 const FAILOVER_STREAK_SECONDS: u64 = 120;
 
@@ -52,7 +50,7 @@ pub(crate) struct Candidate {
     is_refused: bool,
     /// A pre-vote of a new volume can overtake a member's activation, and is then repeated at once.
     may_repeat_early: bool,
-    /// When another node last asked this one for the volume.
+    /// When another node last asked this one for the volume, for a client or a command.
     queried_at: Option<Duration>,
     /// When each replica that answers has last refused a pre-vote.
     refused_at: BTreeMap<ReplicaId, Duration>,
@@ -97,7 +95,7 @@ impl Candidate {
     }
 
     /// Whether a quorum answers, and this host has a voter in its newest config. A query for the
-    /// volume would then find nothing new, and would pass for a client's.
+    /// volume would then find nothing new.
     pub fn is_heard_by_quorum(&self, context: &Context) -> bool {
         let Phase::PreVote { granted_at } = &self.phase else { return false };
         let has_answered = |member: Member| {
@@ -137,10 +135,11 @@ impl Candidate {
         let (request, max_interval) = match self.phase {
             Phase::PreVote { .. } => {
                 let is_invited = self.handover_from.is_some_and(|it| it.node != context.id);
-                let used_at = context.routes.get(self.config.volume).map(|route| route.used_at);
+                let awaited_at =
+                    context.routes.get(self.config.volume).and_then(|it| it.awaited_at);
                 let is_idle = self
                     .queried_at
-                    .max(used_at)
+                    .max(awaited_at)
                     .is_none_or(|at| context.get_elapsed(at) > QUERY_LIFETIME)
                     && !is_invited;
                 (
@@ -169,9 +168,13 @@ impl Candidate {
         }
     }
 
+    /// Another node needs the volume for a client or a command.
+    pub fn record_query(&mut self, now: Duration) {
+        self.queried_at = Some(now);
+    }
+
     /// Call this after answering a [`Message::Locate`], with which a pending replica answers a pre-vote.
     pub fn repeat_first_pre_vote(&mut self, context: &mut Context) {
-        self.queried_at = Some(context.now);
         if std::mem::take(&mut self.may_repeat_early) && self.epoch.number == 0 {
             self.backoff.reset();
             self.retransmit(context);

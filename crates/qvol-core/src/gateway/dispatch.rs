@@ -70,14 +70,17 @@ impl Gateway {
             Message::TakeOver(config) => self.handle_takeover_request(from, config, false),
             Message::FailOver(config) => self.handle_takeover_request(from, config, true),
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(from, &heartbeat),
-            Message::Locate(volume) => {
+            Message::Locate(volume) | Message::LocateOrphan(volume) => {
                 self.deferred_elections.record_query(from, volume, context.now);
-                self.send_to_holders(volume, &message);
+                self.send_to_holders(volume, &Message::Locate(volume));
                 self.send_location(from, volume);
                 self.prioritize_election(volume);
                 if let Some(candidate) =
                     self.candidates.get_mut(&volume).filter(|_| from != self.context.id)
                 {
+                    if sender.part == Part::Gateway && matches!(message, Message::Locate(_)) {
+                        candidate.record_query(self.context.now);
+                    }
                     candidate.repeat_first_pre_vote(&mut self.context);
                 }
             }

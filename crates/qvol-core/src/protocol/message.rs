@@ -46,6 +46,8 @@ pub enum Message {
     GetCatalogPage(String),
     Catalog(Box<CatalogPage>),
     Locate(VolumeId),
+    /// As `Locate`, for a replica without a controller. No client or command waits for the answer.
+    LocateOrphan(VolumeId),
     Location(Location),
     /// Asks a host for its volumes of this name. `token` ties the answer to one lookup.
     FindName {

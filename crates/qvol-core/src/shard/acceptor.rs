@@ -358,7 +358,7 @@ impl Replica {
                 .build_cohort_history(self.record.cohort, self.record.first_boot_number),
             witnessed,
             elapsed_times: self.lease.get_elapsed_times(context),
-            needs_all_voters: disk.cohorts.may_be_reverted && self.doubt.needs_all_voters(context),
+            needs_all_voters: self.doubt.needs_all_voters(context),
         };
         let message = Message::FromReplica(address, ReplicaReply::Promise(Box::new(promise)));
         if message.estimate_bytes() > MAX_REPEATED_TAIL_BYTES {

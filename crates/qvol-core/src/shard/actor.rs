@@ -64,7 +64,7 @@ impl<S: Storage> Shard<S> {
         let configs = set.replicas.values().filter_map(|replica| replica.record.config.as_ref());
         let peers = configs.flat_map(|config| config.list_nodes()).filter(|peer| *peer != node);
         let voters = set.replicas.values().flat_map(|replica| replica.list_witnessing_voters());
-        let voters = voters.filter(|voter| set.disk.cohorts.may_be_reverted && voter.node != node);
+        let voters = voters.filter(|voter| voter.node != node);
         let rollback_check = RollbackCheck::new(
             peers.collect(),
             voters.map(Endpoint::from).collect(),
@@ -313,7 +313,7 @@ impl<S: Storage> Shard<S> {
         context.needs_update = true;
         self.next_tick_at = context.now + get_tick_interval(context.is_overloaded);
         self.set.tick(context);
-        self.rollback_check.tick(context);
+        self.rollback_check.tick(context, &mut self.set.disk);
         let ReplicaSet { disk, replicas, scrubber, importer, image_worker, .. } = &mut self.set;
         let totals = replicas.update_totals(context, disk);
         image_worker.tick(context, disk, totals);

@@ -596,14 +596,7 @@ fn power_losses_just_after_a_start_cause_no_doubt() {
 #[test]
 fn a_reverted_machine_waits_for_a_voter_that_is_three_seconds_late() {
     run_scenario(|cluster| {
-        let client = cluster.attach_writer(A);
-        cluster.cut_power(C);
-        let snapshot = cluster.take_snapshot(B).unwrap();
-        let value = cluster.write(client, X);
-        cluster.remove_client(client);
-        cluster.run_for(from_millis(1500));
-        cluster.list_nodes().for_each(|node| cluster.cut_power(node));
-        cluster.restore_snapshot(snapshot);
+        let value = cut_power_after_write(cluster, true);
         [B, C].into_iter().for_each(|node| cluster.start_node(node));
         let reader = cluster.add_client(C, VOLUME);
         let read = cluster.start_read(reader, X);
@@ -613,8 +606,8 @@ fn a_reverted_machine_waits_for_a_voter_that_is_three_seconds_late() {
     });
 }
 
-/// Leaves X only on A, which has no power, and starts B and C. B's machine is reverted if `is_reverted`.
-fn start_majority_without_holder(cluster: &mut Cluster, is_reverted: bool) -> Value {
+/// Leaves X only on A, and no node with power. B's machine is reverted if `is_reverted`.
+fn cut_power_after_write(cluster: &mut Cluster, is_reverted: bool) -> Value {
     let client = cluster.attach_writer(A);
     cluster.cut_power(C);
     let snapshot = cluster.take_snapshot(B).unwrap();
@@ -625,10 +618,36 @@ fn start_majority_without_holder(cluster: &mut Cluster, is_reverted: bool) -> Va
     if is_reverted {
         cluster.restore_snapshot(snapshot);
     }
+    value
+}
+
+fn start_majority_without_holder(cluster: &mut Cluster, is_reverted: bool) -> Value {
+    let value = cut_power_after_write(cluster, is_reverted);
     cluster.start_node(C);
     cluster.run_for(TIMEOUT);
     cluster.start_node(B);
     value
+}
+
+#[test]
+fn neither_a_late_start_nor_a_restart_ends_the_wait_for_a_voter() {
+    for restarted in [None, Some(B), Some(C)] {
+        run_scenario(|cluster| {
+            let value = cut_power_after_write(cluster, true);
+            for node in [B, C] {
+                cluster.start_node(node);
+                cluster.run_for(from_millis(8000));
+            }
+            if let Some(node) = restarted {
+                cluster.crash(node);
+                cluster.run_for(from_millis(5000));
+                cluster.start_node(node);
+            }
+            cluster.run_for(from_millis(10_000));
+            cluster.start_node(A);
+            assert_eq!(cluster.read_via(C, X), value);
+        });
+    }
 }
 
 #[test]

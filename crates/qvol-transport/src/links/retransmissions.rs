@@ -60,6 +60,7 @@ pub fn is_repeated_until_answered(message: &Message) -> bool {
         Message::ToReplica(_, PreVote { .. } | Prepare | Configure(_))
             | Message::ToFrontend(_, ControllerMessage::CheckClients { .. })
             | Message::Locate(_)
+            | Message::LocateOrphan(_)
             | Message::Heartbeat(_)
     )
 }

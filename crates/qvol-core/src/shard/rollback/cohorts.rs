@@ -19,12 +19,16 @@ pub(crate) struct StoredCohorts {
     pub(super) stamps: Vec<Stamp>,
     /// These have voted in the last boot, at any position up to the one that the next boot recovers.
     pub(super) voters: BTreeSet<CohortId>,
+    /// See [`Cohorts::reboot_number`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) reboot_number: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cohorts {
-    /// The start found no runtime marker, so it would not notice a revert of the whole machine.
-    pub may_be_reverted: bool,
+    /// The last start that found no runtime marker, and so would not notice a revert of the whole
+    /// machine. It outlasts a restart, until the wait for the other voters has ended.
+    pub(super) reboot_number: Option<u64>,
     /// Has the latest stamp of each cohort that the disk, a marker or a witness has shown.
     marker: DiskMarker,
     /// The cohorts that have voted in this boot.
@@ -49,7 +53,11 @@ impl Cohorts {
     }
 
     pub fn to_stored(&self) -> StoredCohorts {
-        StoredCohorts { stamps: self.marker.stamps.clone(), voters: self.voters.clone() }
+        StoredCohorts {
+            stamps: self.marker.stamps.clone(),
+            voters: self.voters.clone(),
+            reboot_number: self.reboot_number,
+        }
     }
 
     /// Returns the stamps that each heartbeat carries, and the others. Those are constant in this

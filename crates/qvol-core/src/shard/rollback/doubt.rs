@@ -17,6 +17,8 @@ enum Origin {
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Doubt {
     origin: Origin,
+    /// The whole machine may have been reverted before this start, see `Cohorts::reboot_number`.
+    pub(super) may_be_reverted: bool,
     is_damaged: bool,
     contradicting_epoch: Option<Epoch>,
     needs_comparison: bool,
@@ -28,6 +30,7 @@ impl Doubt {
     pub fn for_created_replica() -> Self {
         Self {
             origin: Origin::Created,
+            may_be_reverted: false,
             is_damaged: false,
             contradicting_epoch: None,
             needs_comparison: false,
@@ -51,7 +54,8 @@ impl Doubt {
     /// cannot keep displacing each other.
     pub fn needs_all_voters(&self, context: &Context) -> bool {
         let is_recent = |at| context.get_elapsed(at) < context.settings.failure_timeout * 2;
-        matches!(self.origin, Origin::Recovered(_))
+        self.may_be_reverted
+            && matches!(self.origin, Origin::Recovered(_))
             && self.checked_prepare_at.is_some_and(is_recent)
     }
 

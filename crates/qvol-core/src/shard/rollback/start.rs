@@ -116,7 +116,12 @@ pub(crate) fn record_start(
     let min_boot_number = evidence.min_boot_number.unwrap_or(boot_number);
     disk.cohorts =
         Cohorts::new(MarkerHeader { disk: id, boot_number, min_boot_number, is_clean_stop: false });
-    disk.cohorts.may_be_reverted = may_be_reverted;
+    let reboot_number = may_be_reverted.then_some(boot_number).or(stored.reboot_number);
+    disk.cohorts.reboot_number = reboot_number;
+    for replica in replicas.values_mut() {
+        // A volume that has continued since the reboot has nothing left to wait for.
+        replica.doubt.may_be_reverted = reboot_number > Some(replica.record.continued_boot_number);
+    }
     let first_stamps = last_stamps.iter().map(|stamp| Stamp { position: 0, ..*stamp });
     let stamps = evidence.stamps.iter().chain(&stored.stamps).copied().chain(first_stamps);
     for stamp in stamps {

@@ -10,8 +10,8 @@ use std::{
 use super::{history::DiskRestart, verdict::disqualify_lost_cohorts};
 use crate::shard::{acceptor::Replica, context::Context, disk::Disk, replicas::Replicas};
 use crate::{
-    Endpoint, Member, Message, NodeId, Part, ReplicaId, ReplicaReply, ReplicaRequest, SearchTarget,
-    Slot, Storage, WitnessReport, WitnessedStamp,
+    DiskMode, Endpoint, Member, Message, NodeId, Part, ReplicaId, ReplicaReply, ReplicaRequest,
+    SearchTarget, Slot, Storage, WitnessReport, WitnessedStamp,
     flow::Backoff,
     timing::{LEASE_INTERVAL, from_millis},
 };
@@ -23,7 +23,7 @@ const STARTUP_WAIT: Duration = from_millis(500);
 /// If no client needs the volume, the wait lasts until `replace_delay`, which gives up on a host anyway.
 const VOTER_WAIT: Duration = Duration::from_secs(4);
 /// From then on, a voter that waits refuses pre-votes instead of ignoring them. That ends the other
-/// hosts' own queries for the volume, early enough for them to expire by [`VOTER_WAIT`].
+/// hosts' own queries for the volume.
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// A returning voter can grant a pre-vote, or ask for the volume, before it has reported. So a demand
 /// for a vote ends the wait only once it has lasted this long. It lapses after a gap of the timeout.
@@ -91,7 +91,14 @@ impl RollbackCheck {
         };
         let now = context.now;
         let is_extended = match request {
-            ReplicaRequest::PreVote { is_idle: true, .. } => true,
+            // Only a controller can carry out the operator's drain or removal of the silent disk.
+            ReplicaRequest::PreVote { is_idle: true, .. } => {
+                let is_leaving = |voter: Member| {
+                    let host = context.hosts.get(&voter.node);
+                    host.is_some_and(|host| host.get_disk_mode(voter.slot) != DiskMode::Active)
+                };
+                replica.list_witnessing_voters().any(|it| is_awaited(it) && !is_leaving(it))
+            }
             ReplicaRequest::PreVote { .. } | ReplicaRequest::Prepare => {
                 let (first_at, last_at) = self.demands.entry(id).or_insert((now, now));
                 if now > std::mem::replace(last_at, now) + DEMAND_TIMEOUT {
@@ -167,7 +174,7 @@ impl RollbackCheck {
         }
     }
 
-    pub fn tick(&mut self, context: &mut Context) {
+    pub fn tick(&mut self, context: &mut Context, disk: &mut Disk<impl Storage>) {
         let needs_search = self.is_starting() && context.now >= SEARCH_DELAY;
         if let Some(restart) = self.restart.take_if(|_| needs_search) {
             context.send(context.id, Message::StartSearch(vec![SearchTarget::Witnesses(restart)]));
@@ -178,6 +185,13 @@ impl RollbackCheck {
         if context.now >= VOTER_WAIT.max(context.settings.replace_delay) {
             self.awaited_voters.clear();
             self.demands.clear();
+        }
+        // Later than the first takeover, which may need all voters.
+        if self.awaited_voters.is_empty()
+            && context.now >= VOTER_WAIT
+            && disk.cohorts.reboot_number.take().is_some()
+        {
+            disk.save_node_record();
         }
         // A voter that returns later sends its own heartbeats.
         let voters =
@@ -220,9 +234,9 @@ impl Replica {
         Some(ReplicaReply::PreVote { is_granted: false, promised: self.record.promised, config })
     }
 
-    /// Returns the other voters, if this one has a vote that a rollback may have affected.
+    /// Returns the other voters, if this one has a vote that a revert of its machine may have affected.
     pub fn list_witnessing_voters(&self) -> impl Iterator<Item = Member> {
-        let has_vote = self.is_intact() && self.doubt.may_be_rolled_back();
+        let has_vote = self.is_intact() && self.doubt.may_be_reverted;
         let config = self.record.config.iter().filter(move |it| has_vote && it.has_voter(self.id));
         let voters = config.flat_map(|config| config.voters.iter().chain(&config.next_voters));
         voters.copied().filter(|voter| voter.replica != self.id)

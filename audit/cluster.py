@@ -7,7 +7,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -23,11 +23,19 @@ BACKGROUND_VOLUMES = [f"background-{node}" for node in NODES]
 GROUP_IDS = {name: 61000 + index for index, name in enumerate(FRONTENDS)}
 # A small WAL wraps often, and a short delay lets faults start replacements.
 REPLACE_DELAY_SECONDS = 6
+PAUSE_TIMEOUT_SECONDS = 30
 SETTINGS = [
     "wal_size=16MiB",
     f"replace_delay={REPLACE_DELAY_SECONDS}s",
     'nbd_allowed_networks=["127.0.0.0/8"]',
 ]
+
+
+def is_thread_runnable(task_directory: Path) -> bool:
+    """A thread that waits for a disk, in the state D, stops before it leaves the kernel."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        return (task_directory / "stat").read_text().rpartition(") ")[2][0] in "RS"
+    return False
 
 
 class Cluster:
@@ -213,6 +221,17 @@ class Cluster:
 
     def send_signal(self, frontend: str, number: signal.Signals) -> None:
         os.kill(self.get_pids()[frontend], number)
+
+    def pause_process(self, frontend: str) -> None:
+        """Returns once no thread can answer. SIGSTOP acts only when one of them has run to take it."""
+        pid = self.get_pids()[frontend]
+        os.kill(pid, signal.SIGSTOP)
+        tasks = Path(f"/proc/{pid}/task")
+        deadline = time.monotonic() + PAUSE_TIMEOUT_SECONDS
+        while any(map(is_thread_runnable, tasks.iterdir())):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{frontend} still runs after SIGSTOP")
+            time.sleep(0.001)
 
     def cut_links(
         self, side: list[str], other_side: list[str], replace: bool = False

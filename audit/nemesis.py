@@ -187,7 +187,7 @@ class Nemesis:
             return
         for frontend, kind in faults.items():
             if kind == "pause":
-                self.cluster.send_signal(frontend, signal.SIGSTOP)
+                self.cluster.pause_process(frontend)
             elif kind == "isolate":
                 self.cluster.cut_links([frontend], FRONTENDS)
             else:

@@ -173,7 +173,8 @@ def second_tcp_connection_without_tag():
     outcomes = [first.try_write_block(0, "older"), second.read_label(0)]
     outcomes.append(NbdClient(address, "disk").try_write_block(0, "older"))
     check_promise(outcomes == ["closed", "newer", "done"], f"{outcomes=}")
-    check_promise(cluster.search_logs(r"NAME\+TAG"), "no log line names +TAG")
+    lines = wait_until(lambda: cluster.search_logs(r"NAME\+TAG"), 10)
+    check_promise(lines, "no log line names +TAG")
 
 
 @register_case("plain", "guest")

@@ -11,7 +11,7 @@ its new fields. No fixture had a whole data directory of 011c162.
 
 | Other format | Since 011c162 |
 |---|---|
-| WAL, checkpoints, maps, raw devices, the replicas' records, the catalog's cache and other keys | Unchanged, by their sources and golden bytes |
+| WAL, checkpoints, maps, raw devices, the replicas' records (the node's has a version too), the catalog's cache and other keys | Unchanged, by their sources and golden bytes |
 | A marker's `.created` file, the saved boot ids | New files, which 011c162 ignores |
 | Exports | New labels. A file with an unknown one is refused, and both earlier formats have fixtures |
 | The state of a reload | Optional fields. It is never stored, and both binaries must name the same version |

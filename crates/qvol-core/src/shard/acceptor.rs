@@ -357,7 +357,8 @@ impl Replica {
             cohort_history: (disk.record.history)
                 .build_cohort_history(self.record.cohort, self.record.first_boot_number),
             witnessed,
-            elapsed_times: self.lease.get_elapsed_times(context),
+            elapsed_times: (self.lease.get_elapsed_times(context))
+                .or_else(|| self.doubt.build_elapsed_times(context.now)),
             needs_all_voters: self.doubt.needs_all_voters(context),
         };
         let message = Message::FromReplica(address, ReplicaReply::Promise(Box::new(promise)));

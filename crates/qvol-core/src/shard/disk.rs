@@ -15,7 +15,7 @@ use super::{
     images::Images,
     queues::read_queue::ReadQueue,
     queues::write_queue::WriteQueue,
-    records::{NodeRecord, save_record},
+    records::{NODE_RECORD_VERSION, NodeRecord, save_record},
     repair::scrub::VersionQuery,
     rollback::{cohorts::Cohorts, witnesses::Witnesses},
 };
@@ -164,6 +164,7 @@ impl<S: Storage> Disk<S> {
     }
 
     pub fn save_node_record(&mut self) {
+        self.record.format_version = Some(NODE_RECORD_VERSION);
         self.record.cohorts = Some(self.cohorts.to_stored());
         save_record(&mut self.storage, RecordKey::Node, &self.record);
     }

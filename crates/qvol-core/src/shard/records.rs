@@ -16,8 +16,14 @@ use crate::{
     ReplicaId, ReplicaVersion, ResyncLimits, Storage, VolumeConfig, VolumeId, WalIdentity,
 };
 
+/// Version 2 has the cohorts' `reboot_number`. An earlier release drops both fields.
+pub(super) const NODE_RECORD_VERSION: u32 = 2;
+
 #[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
 pub(super) struct NodeRecord {
+    /// See [`NODE_RECORD_VERSION`]. Version 1 records none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format_version: Option<u32>,
     pub history: DiskHistory,
     /// As of the last start. `None` until the disk has had a marker, as under version 0.1.0.
     pub wal_identity: Option<WalIdentity>,

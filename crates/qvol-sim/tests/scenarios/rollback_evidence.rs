@@ -681,7 +681,7 @@ fn the_wait_for_a_voter_ends_with_replace_delay() {
     run_scenario_with(WorldOptions { settings, ..build_options() }, |cluster| {
         start_majority_without_holder(cluster, false);
         [D, E].into_iter().for_each(|node| cluster.start_node(node));
-        cluster.run_for(from_millis(90_000));
+        cluster.run_for(from_millis(45_000));
         assert!(!cluster.list_voters().contains(&A));
     });
 }

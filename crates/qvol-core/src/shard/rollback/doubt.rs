@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use crate::{Epoch, shard::context::Context};
+use crate::{
+    Epoch, Member,
+    protocol::elapsed::{ElapsedTimes, MemberAbsence},
+    shard::context::Context,
+};
 
 #[derive(Clone, Debug, Hash)]
 enum Origin {
@@ -24,6 +28,8 @@ pub(crate) struct Doubt {
     needs_comparison: bool,
     /// When the first prepare arrived that followed the witness reports of all other voters.
     checked_prepare_at: Option<Duration>,
+    /// The voters that had not reported since the start, at the last prepare.
+    silent_voters: Vec<Member>,
 }
 
 impl Doubt {
@@ -35,6 +41,7 @@ impl Doubt {
             contradicting_epoch: None,
             needs_comparison: false,
             checked_prepare_at: None,
+            silent_voters: Vec::new(),
         }
     }
 
@@ -46,8 +53,21 @@ impl Doubt {
         !matches!(self.origin, Origin::Created)
     }
 
-    pub fn record_checked_prepare(&mut self, now: Duration) {
-        self.checked_prepare_at.get_or_insert(now);
+    pub fn record_prepare(&mut self, now: Duration, silent_voters: Vec<Member>) {
+        if silent_voters.is_empty() {
+            self.checked_prepare_at.get_or_insert(now);
+        }
+        self.silent_voters = silent_voters;
+    }
+
+    /// Returns [`crate::Promise::elapsed_times`] for a replica that has had no controller since its
+    /// start, so that its wait for a voter counts towards `replace_delay`.
+    pub fn build_elapsed_times(&self, now: Duration) -> Option<(Duration, ElapsedTimes)> {
+        let to_absence =
+            |&member| MemberAbsence { member, silence: now, length: now, pause: Duration::ZERO };
+        let absences = Vec::from_iter(self.silent_voters.iter().map(to_absence));
+        let has_waited = matches!(self.origin, Origin::Recovered(_)) && !absences.is_empty();
+        has_waited.then_some((now, ElapsedTimes { absences }))
     }
 
     /// See [`crate::Promise::needs_all_voters`]. It lapses, so that candidates that wait for a voter

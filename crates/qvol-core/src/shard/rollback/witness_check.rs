@@ -80,9 +80,11 @@ impl RollbackCheck {
     ) -> bool {
         if matches!(request, ReplicaRequest::Prepare)
             && let Some(replica) = replicas.get_mut(&id)
-            && replica.list_witnessing_voters().all(|voter| self.is_checked(context, voter.into()))
         {
-            replica.doubt.record_checked_prepare(context.now);
+            let voters = replica.list_witnessing_voters();
+            let silent =
+                voters.filter(|voter| !self.is_checked(context, (*voter).into())).collect();
+            replica.doubt.record_prepare(context.now, silent);
         }
         let replica = replicas.get(&id).filter(|_| !self.awaited_voters.is_empty());
         let is_awaited = |voter: Member| self.awaited_voters.contains(&voter.into());

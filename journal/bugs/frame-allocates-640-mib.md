@@ -2,9 +2,12 @@
 
 **Found by** a model-run review of the wire.
 
-A decoded list is larger than its encoding, and any peer could send 32 MiB. A peer without a host's certificate may now send 1 MiB.
-The test fills every list of every golden frame with its smallest elements, and counts the allocations. The worst took 37 times the frame's size, so a frontend's frame takes under 40 MiB.
+A decoded list takes up to 37 times its encoding, and any peer could send 32 MiB. So the worst frame took 1.2 GiB.
 
-**Left.** A host's frame can still take 1.2 GiB. A host's certificate can also alter any replica.
+**Fix.** A peer without a host's certificate may send only 1 MiB. The decoders of frames and of status pages also count each list element, map entry and box, and fail above 64 MiB.
+A limit on the number of encoded values was the alternative, but any that admits the largest catalog page still allows hundreds of MiB.
 
-**Test.** `decoding_allocates_a_bounded_multiple_of_the_frame` in `qvol-transport`.
+**Cost.** One addition and comparison for each decoded element.
+
+**Test.** `decoding_allocates_a_bounded_multiple_of_the_frame` in `qvol-transport` fills every list of every golden frame with its smallest elements, and counts the allocations.
+It repeats the worst at 32 MiB, under a cap of 160 MiB.

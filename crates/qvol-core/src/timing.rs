@@ -61,3 +61,6 @@ pub(crate) fn get_lease_duration(failure_timeout: Duration, is_idle: bool) -> Du
 /// How often a replica measures its snapshots' sizes, and how often it repeats unchanged ones.
 pub(crate) const SNAPSHOT_USAGE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const SNAPSHOT_USAGE_REPEAT_INTERVAL: Duration = Duration::from_secs(30);
+/// How long after its start a handshake waits for silent hosts that may hold another volume of its name,
+/// unless the store confirms the owner. A waiting client's P4 is unaffected, and a new one's keeps 6 s.
+pub const NAME_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);

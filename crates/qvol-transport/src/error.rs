@@ -39,6 +39,8 @@ pub enum ConnectionError {
     LegacyVersion,
     #[error("a frame of {0} bytes exceeds the limit for its sender's role")]
     OversizedFrame(usize),
+    #[error("a frame's lists decode to over {} bytes", qvol_core::MAX_DECODED_BYTES)]
+    OversizedLists,
     #[error("malformed frame: {0}")]
     MalformedFrame(#[from] postcard::Error),
     #[error("malformed frame: {0}")]

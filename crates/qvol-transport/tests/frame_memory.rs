@@ -2,18 +2,22 @@
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use qvol_core::{MAX_DECODED_BYTES, MAX_MESSAGE_BYTES};
 use qvol_testing::get_golden_path;
 use qvol_transport::wire::Frame;
 
 const CONTEXT_BYTES: usize = 24;
 const LIST_BYTES: usize = 32 << 10;
-/// `docs/wire.md` states this.
+/// `docs/wire.md` states both. A list reserves up to twice its length.
 const MAX_BYTES_PER_FRAME_BYTE: usize = 40;
+const MAX_PEAK_BYTES: usize = 2 * MAX_DECODED_BYTES + MAX_MESSAGE_BYTES;
+/// So many of each encoding's most expensive lists are repeated at the size of a whole frame.
+const FULL_LIST_COUNT: usize = 6;
 
 static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static PEAK_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -29,6 +33,13 @@ unsafe impl GlobalAlloc for CountingAllocator {
         PEAK_BYTES.fetch_max(USED_BYTES.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
         // SAFETY: the caller upholds the same contract.
         unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        USED_BYTES.fetch_sub(layout.size(), Relaxed);
+        PEAK_BYTES.fetch_max(USED_BYTES.fetch_add(size, Relaxed) + size, Relaxed);
+        // SAFETY: the caller upholds the same contract.
+        unsafe { System.realloc(pointer, layout, size) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
@@ -47,7 +58,7 @@ fn measure_peak_bytes(payload: &[u8]) -> usize {
 }
 
 /// Returns what may replace `suffix`, if that starts with a CBOR array or map.
-fn build_cbor_lists(suffix: &[u8]) -> Vec<Vec<u8>> {
+fn build_cbor_lists(suffix: &[u8], list_bytes: usize) -> Vec<Vec<u8>> {
     let is_map = match suffix[0] {
         0x80..0x98 => false,
         0xa0..0xb8 => true,
@@ -59,7 +70,7 @@ fn build_cbor_lists(suffix: &[u8]) -> Vec<Vec<u8>> {
     // Zero, null, and an empty string of bytes, text, array and map.
     let elements = [&[0][..], &[0xf6], &[0x40], &[0x60], &[0x80], &[0xa0], first];
     let build_list = |element: &[u8]| {
-        let count = LIST_BYTES / (element.len() + 3 * usize::from(is_map));
+        let count = list_bytes / (element.len() + 3 * usize::from(is_map));
         let mut encoder = minicbor::Encoder::new(Vec::new());
         _ = if is_map { encoder.map(count as u64) } else { encoder.array(count as u64) };
         for index in 0..count {
@@ -74,20 +85,21 @@ fn build_cbor_lists(suffix: &[u8]) -> Vec<Vec<u8>> {
 }
 
 /// Any byte of postcard may be a list's length.
-fn build_postcard_lists(_: &[u8]) -> Vec<Vec<u8>> {
-    let length = postcard::to_stdvec(&LIST_BYTES).unwrap();
-    (0..3).map(|byte| [&length[..], &[byte; LIST_BYTES]].concat()).collect()
+fn build_postcard_lists(_: &[u8], list_bytes: usize) -> Vec<Vec<u8>> {
+    let length = postcard::to_stdvec(&list_bytes).unwrap();
+    (0..3).map(|byte| [&length[..], &vec![byte; list_bytes]].concat()).collect()
 }
 
 /// The only test of this binary, because the counters cover all threads.
 #[test]
 fn decoding_allocates_a_bounded_multiple_of_the_frame() {
-    type BuildLists = fn(&[u8]) -> Vec<Vec<u8>>;
+    type BuildLists = fn(&[u8], usize) -> Vec<Vec<u8>>;
     let (mut worst, mut contexts) = ((0, String::new()), BTreeSet::new());
     for (path, build_lists) in [
         (get_golden_path!("named-frames"), build_cbor_lists as BuildLists),
         (get_golden_path!("compact-frames"), build_postcard_lists),
     ] {
+        let mut lists_by_peak = BTreeMap::new();
         for line in fs::read_to_string(path).unwrap().lines() {
             let payload = hex::decode(line.split('\t').nth(1).unwrap()).unwrap();
             for offset in size_of::<u16>()..payload.len() {
@@ -97,13 +109,27 @@ fn decoding_allocates_a_bounded_multiple_of_the_frame() {
                 if payload.starts_with(&[0, 0]) && !contexts.insert((context, payload[offset])) {
                     continue;
                 }
-                for list in build_lists(&payload[offset..]) {
+                for (index, list) in
+                    build_lists(&payload[offset..], LIST_BYTES).into_iter().enumerate()
+                {
                     let peak_bytes = measure_peak_bytes(&[&payload[..offset], &list].concat());
+                    // Peaks within 4 KiB are of the same element type.
+                    lists_by_peak
+                        .entry(peak_bytes >> 12)
+                        .or_insert_with(|| (payload.clone(), offset, index));
                     if peak_bytes > worst.0 {
                         worst = (peak_bytes, format!("offset {offset} of {line:.200}"));
                     }
                 }
             }
+        }
+        for (payload, offset, index) in lists_by_peak.into_values().rev().take(FULL_LIST_COUNT) {
+            let list = build_lists(&payload[offset..], MAX_MESSAGE_BYTES).swap_remove(index);
+            let peak_bytes = measure_peak_bytes(&[&payload[..offset], &list].concat());
+            assert!(
+                peak_bytes <= MAX_PEAK_BYTES,
+                "{peak_bytes} bytes at {offset} of {payload:02x?}"
+            );
         }
     }
     let limit = MAX_BYTES_PER_FRAME_BYTE * LIST_BYTES;

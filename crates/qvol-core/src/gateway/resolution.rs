@@ -22,7 +22,7 @@ use crate::{
     StoredName, VolumeConfig, VolumeId, VolumeLocation, VolumeSelector,
     context::Context,
     discovery::search::BroadcastGraph,
-    timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL, from_millis},
+    timing::{LEASE_INTERVAL, NAME_SILENCE_TIMEOUT, RETRANSMIT_INTERVAL, from_millis},
 };
 
 /// How long the hints have to lead to a controller before the store is asked and a search starts.
@@ -37,9 +37,6 @@ const CONFIRMATION_LIFETIME: Duration = LEASE_INTERVAL.saturating_mul(3);
 const STORE_ANSWER_LIFETIME: Duration = from_millis(750);
 /// A check is repeated for a volume that has not served for this long, unless the host is starting.
 const MAX_SERVICE_GAP: Duration = Duration::from_secs(1);
-/// How long after its start a handshake waits for silent hosts that may hold another volume of its name,
-/// unless the store confirms the owner. A waiting client's P4 is unaffected, and a new one's keeps 6 s.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Outlasts an election, and the lease of a member that has missed its volume's deletion.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the store has to make a query to all hosts unnecessary, by the cost of that query.
@@ -468,7 +465,7 @@ impl Resolution {
             RoundState::Complete | RoundState::TimedOut { may_hide_volume: false } => true,
             RoundState::TimedOut { may_hide_volume: true } => {
                 self.lookup.get_stored_location().is_some_and(|it| it.volume == config.volume)
-                    || now >= self.requested_at + SILENCE_TIMEOUT
+                    || now >= self.requested_at + NAME_SILENCE_TIMEOUT
             }
         };
         have_hosts_answered && !self.lookup.is_awaiting_store(now)

@@ -4,8 +4,8 @@
 use bytes::Bytes;
 
 use crate::{
-    CallError, CallResult, HostCall, HostStatus, MAX_MESSAGE_BYTES, Reply, ShardState, StatusScope,
-    VolumeId,
+    CallError, CallResult, DecodeBudget, HostCall, HostStatus, MAX_MESSAGE_BYTES, Reply,
+    ShardState, StatusScope, VolumeId,
 };
 
 impl HostStatus {
@@ -47,7 +47,8 @@ pub(crate) fn compress_page(page: &HostStatus) -> Option<Bytes> {
 fn decompress_page(page: &[u8]) -> Option<Box<HostStatus>> {
     let sized_block = lz4_flex::block::uncompressed_size(page).ok();
     let (length, block) = sized_block.filter(|(length, _)| *length <= MAX_MESSAGE_BYTES)?;
-    minicbor_serde::from_slice(&lz4_flex::block::decompress(block, length).ok()?).ok()
+    let encoding = lz4_flex::block::decompress(block, length).ok()?;
+    DecodeBudget::default().deserialize(&mut minicbor_serde::Deserializer::new(&encoding)).ok()
 }
 
 /// Appends `page` to the `earlier` ones. A disk that did not run during one of them counts as not running.

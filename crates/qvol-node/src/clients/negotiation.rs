@@ -3,8 +3,8 @@
 use std::{io, sync::Arc};
 
 use qvol_core::{
-    ClientId, ClientName, ConnectionId, Gateway, IMPORT_MARKER, OpenedVolume, Peer, Snapshot,
-    SnapshotSelector, VolumeSelector,
+    ClientId, ClientName, ConnectionId, Gateway, IMPORT_MARKER, NAME_SILENCE_TIMEOUT, OpenedVolume,
+    Peer, Snapshot, SnapshotSelector, VolumeSelector,
 };
 use qvol_nbd::{
     Bitmap, Export, Handshake, HandshakeEvent, Input, Output, ProtocolError, Refusal, Session,
@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{ExportPolicy, export_name::ExportName, stream::Stream};
 
-/// How long a client that has listed the exports waits for one of them. It outlasts a takeover.
-const LISTED_EXPORT_TIMEOUT_SECONDS: u32 = 3;
+/// How long a client that has listed the exports waits for one of them. It outlasts the longest name
+/// check and a takeover.
+const LISTED_EXPORT_TIMEOUT_SECONDS: u64 = NAME_SILENCE_TIMEOUT.as_secs() + 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
@@ -91,7 +92,7 @@ impl Target {
 #[derive(Default)]
 pub struct ListedExport {
     name: String,
-    waited_seconds: u32,
+    waited_seconds: u64,
 }
 
 impl ListedExport {

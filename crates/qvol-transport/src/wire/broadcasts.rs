@@ -10,7 +10,7 @@ use std::{
 };
 
 use postcard::{Error, take_from_bytes};
-use qvol_core::{Broadcast, BroadcastBatch, Message, NodeId, Part, Weight};
+use qvol_core::{Broadcast, BroadcastBatch, DecodeBudget, Message, NodeId, Part, Weight};
 
 use super::{Envelope, write_header};
 use crate::error::ConnectionError;
@@ -70,7 +70,11 @@ impl Cache {
     }
 
     /// Returns the broadcast at the start of `input`, and the bytes after it.
-    fn take_broadcast<'a>(&mut self, input: &'a [u8]) -> Result<(Arc<Broadcast>, &'a [u8]), Error> {
+    fn take_broadcast<'a>(
+        &mut self,
+        input: &'a [u8],
+        budget: &DecodeBudget,
+    ) -> Result<(Arc<Broadcast>, &'a [u8]), Error> {
         let (key, _) = take_from_bytes::<(NodeId, u64)>(input)?;
         if let Some((cached, encoding)) = self.entries.get(&key)
             && let Some(rest) = input.strip_prefix(&**encoding)
@@ -78,8 +82,9 @@ impl Cache {
         {
             return Ok((broadcast, rest));
         }
-        let (broadcast, rest) = take_from_bytes(input)?;
-        let broadcast = Arc::new(broadcast);
+        let mut deserializer = postcard::Deserializer::from_bytes(input);
+        let broadcast = budget.deserialize(&mut deserializer)?;
+        let rest = deserializer.finalize()?;
         self.insert(&broadcast, &input[..input.len() - rest.len()]);
         Ok((broadcast, rest))
     }
@@ -103,12 +108,14 @@ pub(super) fn write_batch(
 }
 
 /// After an error, the general decoder decides what `body` is.
-pub(super) fn decode_batch(body: &[u8]) -> Result<Envelope, Error> {
+pub(super) fn decode_batch(body: &[u8], budget: &DecodeBudget) -> Result<Envelope, Error> {
     let ((from, to, count), mut rest) = take_from_bytes::<(Part, Part, usize)>(body)?;
+    // The list is built here, and then copied into its `Arc`.
+    budget.charge_bytes(count.saturating_mul(2 * size_of::<(Arc<Broadcast>, u8)>()))?;
     let (mut cache, mut batch) = (Cache::lock(), Vec::new());
     for _ in 0..count {
         let broadcast;
-        (broadcast, rest) = cache.take_broadcast(rest)?;
+        (broadcast, rest) = cache.take_broadcast(rest, budget)?;
         batch.push((broadcast, *rest.split_off_first().ok_or(Error::DeserializeUnexpectedEnd)?));
     }
     Ok(Envelope { from, to, message: Message::Broadcasts(batch.into()), weight: Weight::default() })
@@ -133,7 +140,9 @@ mod tests {
     }
 
     fn decode_body(body: &[u8]) -> BroadcastBatch {
-        let Message::Broadcasts(batch) = decode_batch(body).unwrap().message else {
+        let Message::Broadcasts(batch) =
+            decode_batch(body, &DecodeBudget::default()).unwrap().message
+        else {
             unreachable!()
         };
         batch
@@ -144,7 +153,8 @@ mod tests {
     fn duplicate_is_not_decoded_again() {
         let (mut cache, encoding) =
             (Cache::default(), postcard::to_stdvec(&build_batch(1)[0].0).unwrap());
-        let [first, second] = [(); 2].map(|()| cache.take_broadcast(&encoding).unwrap().0);
+        let [first, second] =
+            [(); 2].map(|()| cache.take_broadcast(&encoding, &DecodeBudget::default()).unwrap().0);
         assert!(Arc::ptr_eq(&first, &second));
     }
 

@@ -10,7 +10,7 @@ use std::io::Write;
 
 use postcard::{Error, de_flavors::Flavor, ser_flavors::Size};
 use qvol_core::{
-    ControllerMessage, FrontendMessage,
+    ControllerMessage, DecodeBudget, FrontendMessage,
     Message::{Broadcasts, FromReplica, ToController, ToFrontend, ToReplica},
     ReplicaReply, ReplicaRequest, Weight,
 };
@@ -35,10 +35,14 @@ macro_rules! define_message_kinds {
             }
         }
 
-        fn decode_message(kind: u16, body: &[u8]) -> Result<Option<Envelope>, Error> {
+        fn decode_message(
+            kind: u16,
+            body: &[u8],
+            budget: &DecodeBudget,
+        ) -> Result<Option<Envelope>, Error> {
             Ok(match kind {
                 $($kind => {
-                    let (from, to, $($field),+) = decode_fields(body)?;
+                    let (from, to, $($field),+) = decode_fields(body, budget)?;
                     Some(Envelope { from, to, message: $($message)+, weight: Weight::default() })
                 })+
                 _ => None,
@@ -99,14 +103,18 @@ pub(super) fn write_frame(
 }
 
 /// Returns `None` if `kind` or a variant in `body` is unknown.
-pub(super) fn decode_frame(kind: u16, body: &[u8]) -> Result<Option<Frame>, ConnectionError> {
+pub(super) fn decode_frame(
+    kind: u16,
+    body: &[u8],
+    budget: &DecodeBudget,
+) -> Result<Option<Frame>, ConnectionError> {
     Ok(match kind {
         PING_KIND => Some(Frame::Ping),
-        PONG_KIND => Some(Frame::Pong { ping_count: decode_fields(body)? }),
-        BROADCASTS_KIND if let Ok(envelope) = broadcasts::decode_batch(body) => {
+        PONG_KIND => Some(Frame::Pong { ping_count: decode_fields(body, budget)? }),
+        BROADCASTS_KIND if let Ok(envelope) = broadcasts::decode_batch(body, budget) => {
             Some(Frame::Message(envelope))
         }
-        _ => match decode_message(kind, body) {
+        _ => match decode_message(kind, body, budget) {
             // Postcard reports a variant of a later release in this way.
             Err(Error::SerdeDeCustom) => None,
             result => result?.map(Frame::Message),
@@ -124,9 +132,12 @@ fn write_fields(
     Ok(())
 }
 
-pub(super) fn decode_fields<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+pub(super) fn decode_fields<T: DeserializeOwned>(
+    body: &[u8],
+    budget: &DecodeBudget,
+) -> Result<T, Error> {
     let input = ZeroExtendedInput { rest: body, missing_bytes: 0 };
-    T::deserialize(&mut postcard::Deserializer::from_flavor(input))
+    budget.deserialize(&mut postcard::Deserializer::from_flavor(input))
 }
 
 struct ZeroExtendedInput<'a> {

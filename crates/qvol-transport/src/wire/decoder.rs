@@ -6,7 +6,7 @@ use crate::error::ConnectionError;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 /// Holds a frontend's largest write, report and config. A decoded list takes up to 40 times its
-/// encoded size, so this keeps a client below the memory of one frame of a host.
+/// encoded size, so a client's frame takes less memory than a host's.
 const MAX_FRONTEND_FRAME_BYTES: usize = 1 << 20;
 
 /// Splits a byte stream into frames. It holds memory only while a frame is incomplete.

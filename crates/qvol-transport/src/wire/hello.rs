@@ -4,7 +4,7 @@
 
 use std::{io::Write, ops::RangeInclusive, time::Duration};
 
-use qvol_core::{Channel, Incarnation, NodeId, Part, paths::PeerRoute};
+use qvol_core::{Channel, DecodeBudget, Incarnation, NodeId, Part, paths::PeerRoute};
 use serde::{Deserialize, Serialize};
 
 use super::{decode_named, encode_named, write_length};
@@ -69,7 +69,8 @@ impl Hello {
         if newest < WIRE_VERSIONS.start() || oldest > WIRE_VERSIONS.end() {
             return Err(ConnectionError::Version { peer_version: *newest });
         }
-        decode_named(body)?.ok_or(ConnectionError::Protocol("the first frame is not a hello"))
+        decode_named(body, &DecodeBudget::default())?
+            .ok_or(ConnectionError::Protocol("the first frame is not a hello"))
     }
 
     #[cfg(test)]

@@ -18,7 +18,7 @@ use std::{
 
 use bytes::Bytes;
 use qvol_core::{
-    MAX_MESSAGE_BYTES, Message, Part, Weight,
+    DecodeBudget, MAX_MESSAGE_BYTES, Message, Part, Weight,
     paths::{PrecheckReply, PrecheckRequest},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -76,10 +76,15 @@ impl Frame {
     pub fn decode(payload: &[u8]) -> Result<Option<Self>, ConnectionError> {
         let (kind, body) = (payload.split_first_chunk())
             .ok_or(ConnectionError::Protocol("malformed frame: it has no kind"))?;
-        match u16::from_le_bytes(*kind) {
-            NAMED_KIND => decode_named(body),
-            kind => compact::decode_frame(kind, body),
+        let budget = DecodeBudget::default();
+        let result = match u16::from_le_bytes(*kind) {
+            NAMED_KIND => decode_named(body, &budget),
+            kind => compact::decode_frame(kind, body, &budget),
+        };
+        if budget.is_exceeded() {
+            return Err(ConnectionError::OversizedLists);
         }
+        result
     }
 }
 
@@ -104,9 +109,12 @@ fn encode_named(value: &impl Serialize) -> io::Result<Vec<u8>> {
 }
 
 /// Returns `None` if `body` is well-formed CBOR but no `T`, as with a variant of a later release.
-fn decode_named<T: DeserializeOwned>(body: &[u8]) -> Result<Option<T>, ConnectionError> {
+fn decode_named<T: DeserializeOwned>(
+    body: &[u8],
+    budget: &DecodeBudget,
+) -> Result<Option<T>, ConnectionError> {
     let mut deserializer = minicbor_serde::Deserializer::new(body);
-    let value = T::deserialize(&mut deserializer);
+    let value = budget.deserialize::<T, _>(&mut deserializer);
     let mut decoder = deserializer.into_decoder();
     if let Err(error) = &value {
         tracing::debug!(%error, "cannot decode a frame");

@@ -79,7 +79,7 @@ fn compact_frame_grows_at_its_end_in_both_directions() {
 fn truncated_data_and_lists_are_not_extended() {
     assert!(Frame::decode(&encode_frame(&build_append(true))[..BLOCK_SIZE]).is_err());
     let list_length = postcard::to_stdvec(&u32::MAX).unwrap();
-    assert!(compact::decode_fields::<Vec<u64>>(&list_length).is_err());
+    assert!(compact::decode_fields::<Vec<u64>>(&list_length, &DecodeBudget::default()).is_err());
 }
 
 #[test]
@@ -131,7 +131,9 @@ fn largest_catalog_and_client_record_fit_their_bounds() {
         ..CatalogCopy::default()
     };
     let page = Message::Catalog(Box::new(CatalogPage::new(&catalog, String::new())));
-    let catalog_bytes = encode_frame(&wrap_message(page)).len();
+    let payload = encode_frame(&wrap_message(page));
+    assert!(Frame::decode(&payload).unwrap().is_some());
+    let catalog_bytes = payload.len();
     assert!(catalog_bytes < MAX_MESSAGE_BYTES * 3 / 4, "{catalog_bytes}");
 
     let (text, number) = ("a".repeat(128), u64::MAX);

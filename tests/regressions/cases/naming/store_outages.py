@@ -1,9 +1,11 @@
 """Volumes are created with generated names, resized and deleted while the store is down."""
 
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.dev_cluster import DevCluster
+from harness.processes import run_command
 from harness.verdicts import check_promise, register_case, require_condition
 
 CREATE_COMMAND = "volume create job --generate-name --size 1GiB"
@@ -76,3 +78,15 @@ def repeated_delete_while_a_host_is_down():
     check_promise(result.returncode == 0, f"the repeated delete gave {result.stderr}")
     result = cluster.try_cli("volume delete job.g-0123456789abcdef --if-exists")
     assert "cannot determine" in result.stderr, result
+
+
+@register_case()
+def listed_export_beside_silent_hosts():
+    """Its name check waits for the two hosts, which have no replica."""
+    cluster = DevCluster(5)
+    cluster.create_volume(nodes=["node1", "node2", "node3"])
+    uri = cluster.get_uri("node1", "disk").replace("/disk?", "/?")
+    cluster.run_cli("dev store stall")
+    cluster.signal_nodes(signal.SIGSTOP, "node4", "node5")
+    result = run_command("nbdinfo", "--list", "--no-content", uri, check=False)
+    check_promise('export="disk"' in result.stdout, result.text)

@@ -10,6 +10,7 @@ import base64
 import json
 import os
 import shutil
+import ssl
 import subprocess
 import sys
 import time
@@ -48,9 +49,14 @@ def print_duration(description: str) -> Iterator[None]:
     print(f"{description}: {time.monotonic() - start:.2f} s", flush=True)
 
 
-def fetch_url(url: str, body: bytes | None = None) -> str:
+def fetch_url(
+    url: str, body: bytes | None = None, context: ssl.SSLContext | None = None
+) -> str:
     # The addresses are on loopback, so the environment's proxy does not apply.
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    handlers: list[urllib.request.BaseHandler] = [urllib.request.ProxyHandler({})]
+    if context:
+        handlers.append(urllib.request.HTTPSHandler(context=context))
+    opener = urllib.request.build_opener(*handlers)
     try:
         with opener.open(url, body, timeout=30) as response:
             return str(response.read().decode())
@@ -58,11 +64,16 @@ def fetch_url(url: str, body: bytes | None = None) -> str:
         raise BenchmarkError(f"cannot fetch {url}: {error}") from error
 
 
-def read_store(endpoint: str, prefix: str) -> dict[str, Any]:
+def read_store(store: Report, prefix: str) -> dict[str, Any]:
     """Return the decoded values under `prefix`, by the rest of their keys."""
     bounds = {"key": prefix, "range_end": prefix + "\x7f"}
     request = {key: base64.b64encode(bounds[key].encode()).decode() for key in bounds}
-    reply = fetch_url(f"{endpoint}/v3/kv/range", json.dumps(request).encode())
+    context = None
+    if store.get("ca_file"):  # The etcd of an earlier release's cluster has no TLS.
+        context = ssl.create_default_context(cafile=store["ca_file"])
+        context.load_cert_chain(store["certificate_file"], store["key_file"])
+    url = f"{store['endpoints'][0]}/v3/kv/range"
+    reply = fetch_url(url, json.dumps(request).encode(), context)
     entries = (
         [base64.b64decode(entry[field]).decode() for field in ("key", "value")]
         for entry in json.loads(reply).get("kvs", [])
@@ -90,7 +101,7 @@ class Storm:
         self.cluster = cluster
         layout = json.loads(cluster.run("dev", "status"))
         self.nodes: dict[str, Report] = {node["name"]: node for node in layout["nodes"]}
-        self.store_endpoint: str = layout["store"]["endpoints"][0]
+        self.store: Report = layout["store"]
         # Each guest runs on a host that is chosen without regard to its replicas.
         names = list(self.nodes)
         self.frontends = {
@@ -265,9 +276,9 @@ class Storm:
         """Compare each host's report and each volume's record with `placement`."""
         log = (self.cluster.directory / "logs/node1.log").read_text()
         prefix = f"/qvol/{log.partition(' cluster=')[2].split()[0]}/"
-        records = read_store(self.store_endpoint, prefix + "catalog/volumes/")
+        records = read_store(self.store, prefix + "catalog/volumes/")
         reported = defaultdict(set)
-        for host, report in read_store(self.store_endpoint, prefix + "status/").items():
+        for host, report in read_store(self.store, prefix + "status/").items():
             for replica in report["replicas"]:
                 record = records.get(replica["name"], {})
                 is_listed = replica["record"]["nodes"] == record.get("nodes")

@@ -5,18 +5,19 @@ mod common;
 use std::{collections::BTreeMap, fs, path::Path, process::Command, thread, time::Duration};
 
 use common::*;
-use qvol_catalog::{StoreConfig, StoreRequest, records::*};
+use qvol_catalog::{EtcdTls, StoreConfig, StoreRequest, records::*};
 use qvol_transport::credentials::Credentials;
 
 /// Reads the store directly. Returns the values under `prefix` by the rest of their keys.
 fn list_values(cluster: &TestCluster, prefix: &str) -> Option<BTreeMap<String, String>> {
-    let config: toml::Table =
-        fs::read_to_string(cluster.get_config_path()).unwrap().parse().unwrap();
-    let endpoints = config["store"]["endpoints"].clone().try_into().unwrap();
+    let config = &cluster.get_dev_status()["store"];
+    let endpoints = serde_json::from_value(config["endpoints"].clone()).unwrap();
+    let get_path = |key: &str| config[key].as_str().unwrap().into();
+    let identity_files = Some((get_path("certificate_file"), get_path("key_file")));
+    let tls = Some(EtcdTls { ca_file: get_path("ca_file"), identity_files });
     let credentials = Credentials::load(&cluster.get_node("node1").credentials_dir).unwrap();
-    let store = StoreConfig::Etcd { endpoints, tls: None }
-        .open(credentials.get_identity().cluster)
-        .unwrap();
+    let store =
+        StoreConfig::Etcd { endpoints, tls }.open(credentials.get_identity().cluster).unwrap();
     let request =
         StoreRequest::List { prefix: prefix.into(), after_key: String::new(), limit: 10_000 };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::{fs, path::Path};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Command};
 
 use common::*;
 
@@ -24,6 +24,31 @@ fn down_stops_paused_processes_and_up_restores_the_data_and_settings() {
     run_qemu_io(&uri, &["read -P 7 0 64k"]);
     let settings = &cluster.run_json(&["config", "--node", "node2"])["node"];
     assert_eq!((&settings["replace_delay"], &settings["rack"]), (&"5s".into(), &"rack2".into()));
+}
+
+#[test]
+fn etcd_serves_only_clients_with_its_certificate() {
+    let cluster = TestCluster::start(&["--nodes", "3", "--store", "etcd"]);
+    let store = &cluster.get_dev_status()["store"];
+    let key_file = Path::new(store["key_file"].as_str().unwrap());
+    assert_eq!(fs::metadata(key_file).unwrap().mode() & 0o077, 0);
+    let (prefix, port) = store["endpoints"][0].as_str().unwrap().rsplit_once(':').unwrap();
+    let port: u16 = port.parse().unwrap();
+    // The second is the member's peer port.
+    for url in [port, port + 1].map(|port| format!("{prefix}:{port}/version")) {
+        let is_served = |url: &str, directory: Option<&Path>| {
+            let mut curl = Command::new("curl");
+            curl.args(["--fail", "--insecure", "--noproxy", "*", url]);
+            for (option, name) in [("--cert", "cert.pem"), ("--key", "key.pem")] {
+                directory.inspect(|directory| _ = curl.arg(option).arg(directory.join(name)));
+            }
+            curl.output().unwrap().status.success()
+        };
+        assert!(is_served(&url, key_file.parent()), "{url}");
+        assert!(!is_served(&url, None), "{url}");
+        assert!(!is_served(&url.replace("https", "http"), None), "{url}");
+        assert!(!is_served(&url, Some(&cluster.get_node("node1").credentials_dir)), "{url}");
+    }
 }
 
 #[test]

@@ -71,6 +71,16 @@ class DevCluster(Cluster):
         assert not self.is_node_running(name)
         self.run_cli(f"dev node wipe {name}")
 
+    def run_etcdctl(self, *arguments):
+        return run_command(
+            "etcdctl",
+            f"--endpoints={self.store['endpoints'][0]}",
+            f"--cacert={self.store['ca_file']}",
+            f"--cert={self.store['certificate_file']}",
+            f"--key={self.store['key_file']}",
+            *arguments,
+        )
+
     def back_up_store(self):
         """Returns connections to the SQLite store and to a copy of it."""
         store, backup = (

@@ -13,6 +13,7 @@ use toml::{Table, Value, toml};
 use super::StoreKind;
 
 pub const ETCD_MEMBER_COUNT: usize = 3;
+pub const ETCD_CREDENTIALS_DIRECTORY: &str = "credentials/etcd";
 /// Peer, admin, status page and NBD.
 const PORTS_PER_NODE: usize = 4;
 const SEED_COUNT: usize = 3;
@@ -59,10 +60,16 @@ pub fn build_config(
 
     // Each etcd member's peer port follows its client port.
     let endpoints: Vec<_> =
-        etcd_addresses.iter().step_by(2).map(|address| format!("http://{address}")).collect();
+        etcd_addresses.iter().step_by(2).map(|address| format!("https://{address}")).collect();
     let store = match store_kind {
         StoreKind::Sqlite => toml! { kind = "sqlite" path = "store/catalog.db" },
-        StoreKind::Etcd => toml! { kind = "etcd" endpoints = endpoints },
+        StoreKind::Etcd => toml! {
+            kind = "etcd"
+            endpoints = endpoints
+            ca_file = (format!("{ETCD_CREDENTIALS_DIRECTORY}/ca-cert.pem"))
+            certificate_file = (format!("{ETCD_CREDENTIALS_DIRECTORY}/cert.pem"))
+            key_file = (format!("{ETCD_CREDENTIALS_DIRECTORY}/key.pem"))
+        },
     };
     Ok(toml! {
         seeds = seeds

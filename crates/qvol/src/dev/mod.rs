@@ -174,7 +174,7 @@ impl LocalCluster {
             let directory = self.get_credentials_directory(name);
             authority.issue(Role::Host, name, &host.list_host_names(), &directory)?;
         }
-        Ok(())
+        self.create_store_credentials()
     }
 
     fn start_processes(&self) -> anyhow::Result<()> {

@@ -6,10 +6,10 @@ use anyhow::bail;
 use clap::ValueEnum;
 use qvol_catalog::{STORE_TIMEOUT, SqliteLock, StoreRequest, Transaction};
 use qvol_core::ClusterId;
-use qvol_transport::credentials::Role;
+use qvol_transport::credentials::{Authority, Role};
 use rustix::process::Signal;
 
-use super::{Daemon, LocalCluster, StoreKind, process, readiness, wait_until};
+use super::{Daemon, LocalCluster, StoreKind, layout, process, readiness, wait_until};
 use crate::{
     config::{self, StoreConfig},
     runtime::notify_ready,
@@ -34,6 +34,13 @@ pub enum StoreFault {
     Restore,
 }
 
+/// Splits `SCHEME://HOST:PORT`.
+fn split_url(url: &str) -> anyhow::Result<(&str, &str, u16)> {
+    let (scheme, address) = url.split_once("://").unwrap_or(("http", url));
+    let (host, port) = config::split_address(address)?;
+    Ok((scheme, host, port))
+}
+
 impl LocalCluster {
     pub fn get_store_kind(&self) -> StoreKind {
         match self.config.store {
@@ -47,6 +54,18 @@ impl LocalCluster {
             StoreConfig::Sqlite { .. } => &[],
             StoreConfig::Etcd { endpoints, .. } => endpoints,
         }
+    }
+
+    /// Every local user can connect to a loopback port, so etcd requires a certificate. Its members and
+    /// the nodes share one. That has a CA of its own, because etcd accepts every certificate of its CA.
+    pub(super) fn create_store_credentials(&self) -> anyhow::Result<()> {
+        let Some(url) = self.list_etcd_endpoints().first() else { return Ok(()) };
+        // A member checks a peer's certificate against its source address.
+        let addresses = [split_url(url)?.1, "127.0.0.1"].map(str::to_owned);
+        let authority_directory = tempfile::tempdir_in(&self.directory)?;
+        let directory = self.directory.join(layout::ETCD_CREDENTIALS_DIRECTORY);
+        let authority = Authority::create(authority_directory.path())?;
+        Ok(authority.issue(Role::Host, "etcd", &addresses, &directory)?)
     }
 
     /// SQLite has no members.
@@ -136,8 +155,8 @@ impl LocalCluster {
         let client_urls = self.list_etcd_endpoints();
         let mut peer_urls = Vec::new();
         for url in client_urls {
-            let (host, port) = config::split_address(url.trim_start_matches("http://"))?;
-            peer_urls.push(format!("http://{host}:{}", port.wrapping_add(1)));
+            let (scheme, host, port) = split_url(url)?;
+            peer_urls.push(format!("{scheme}://{host}:{}", port.wrapping_add(1)));
         }
         let initial_cluster: Vec<_> = members
             .iter()
@@ -159,6 +178,14 @@ impl LocalCluster {
             format!("--initial-cluster={}", initial_cluster.join(",")),
             format!("--initial-cluster-token={}", self.get_cluster_id()?),
         ]);
+        if let [ca_file, certificate_file, key_file] = self.config.store.list_tls_files()[..] {
+            for prefix in ["--", "--peer-"] {
+                command.arg(format!("{prefix}client-cert-auth"));
+                command.arg(format!("{prefix}trusted-ca-file")).arg(ca_file);
+                command.arg(format!("{prefix}cert-file")).arg(certificate_file);
+                command.arg(format!("{prefix}key-file")).arg(key_file);
+            }
+        }
         Ok(command)
     }
 

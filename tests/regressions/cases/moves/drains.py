@@ -254,14 +254,7 @@ def emptied_store_during_drain_of_dead_host():
         60,
         "a move",
     )
-    run_command(
-        "etcdctl",
-        "--endpoints",
-        cluster.store["endpoints"][0],
-        "del",
-        "--prefix",
-        "/qvol/",
-    )
+    cluster.run_etcdctl("del", "--prefix", "/qvol/")
     has_ended = wait_until(lambda: drain.poll() is not None, 120)
     check_promise(has_ended, f"within 120 s, the drain command has {has_ended=}")
 

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import ssl
 import statistics
 import time
 import urllib.request
@@ -100,9 +101,13 @@ def full_etcd():
     cluster = DevCluster(5, {"capacity": "1GiB"}, "--store etcd")
     cluster.run_cli("volume create disk --size 16MiB --count 4")
     time.sleep(30)
-    opener, url = (
-        urllib.request.build_opener(urllib.request.ProxyHandler({})),
-        cluster.store["endpoints"][0],
+    url = cluster.store["endpoints"][0]
+    context = ssl.create_default_context(cafile=cluster.store["ca_file"])
+    context.load_cert_chain(
+        cluster.store["certificate_file"], cluster.store["key_file"]
+    )
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
     )
     member_id = json.load(opener.open(f"{url}/v3/maintenance/status", b"{}"))["header"][
         "member_id"

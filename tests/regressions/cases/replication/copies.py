@@ -154,9 +154,8 @@ def drain_of_diverged_copy(fault):
     cluster.start_nodes("node4")
     cluster.wait_for_hosts()
     cluster.wait_until_healthy()
-    etcdctl = ["etcdctl", "--endpoints", cluster.store["endpoints"][0]]
     require_condition(
-        lambda: "diverged" in run_command(*etcdctl, "get", "--prefix", "/qvol/").stdout,
+        lambda: "diverged" in cluster.run_etcdctl("get", "--prefix", "/qvol/").stdout,
         30,
         "node1's report",
     )
@@ -169,7 +168,7 @@ def drain_of_diverged_copy(fault):
             lambda: "disk_unavailable" in cluster.list_problem_kinds(), 20, "node1"
         )
     elif fault == "emptied_store":
-        run_command(*etcdctl, "del", "--prefix", "/qvol/")
+        cluster.run_etcdctl("del", "--prefix", "/qvol/")
         time.sleep(5)
     result = cluster.try_cli("host drain node1", timeout=90)
     check_promise(

@@ -2,9 +2,11 @@
 
 **Found by** a model-run review of the wire.
 
-A decoded list takes up to 37 times its encoding, and any peer could send 32 MiB. So the worst frame took 1.2 GiB.
+A decoded list takes about 40 times its encoding, and any peer could send 32 MiB. So the worst frame took 1.2 GiB.
 
-**Fix.** A peer without a host's certificate may send only 1 MiB. The decoders of frames and of status pages also count each list element, map entry and box, and fail above 64 MiB.
+The test of the fix found worse: `imbl` reserves whatever length a map claims, so a short frame of any peer could ask for any amount.
+
+**Fix.** A peer without a host's certificate may send only 1 MiB. The decoders of frames and of status pages also count each list element, map entry and box, and fail above 64 MiB. They pass on a claimed length of at most 1,024.
 A limit on the number of encoded values was the alternative, but any that admits the largest catalog page still allows hundreds of MiB.
 
 **Cost.** One addition and comparison for each decoded element.

@@ -12,6 +12,8 @@ use serde::de::{
 pub const MAX_DECODED_BYTES: usize = 64 << 20;
 /// The first element of a collection allocates room for up to this many.
 const MIN_CAPACITY: usize = 16;
+/// `imbl` reserves whatever length the encoding claims, before it has read an element.
+const MAX_RESERVED_COUNT: usize = 1024;
 
 /// The bytes that one message has used of [`MAX_DECODED_BYTES`].
 #[derive(Default)]
@@ -198,7 +200,7 @@ impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Metered<'_, A> {
     }
 
     fn size_hint(&self) -> Option<usize> {
-        self.inner.size_hint()
+        self.inner.size_hint().map(|length| length.min(MAX_RESERVED_COUNT))
     }
 }
 
@@ -225,7 +227,7 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Metered<'_, A> {
     }
 
     fn size_hint(&self) -> Option<usize> {
-        self.inner.size_hint()
+        self.inner.size_hint().map(|length| length.min(MAX_RESERVED_COUNT))
     }
 }
 

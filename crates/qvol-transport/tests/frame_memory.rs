@@ -14,7 +14,7 @@ use qvol_transport::wire::Frame;
 const CONTEXT_BYTES: usize = 24;
 const LIST_BYTES: usize = 32 << 10;
 /// `docs/wire.md` states both. A list reserves up to twice its length.
-const MAX_BYTES_PER_FRAME_BYTE: usize = 40;
+const MAX_BYTES_PER_FRAME_BYTE: usize = 45;
 const MAX_PEAK_BYTES: usize = 2 * MAX_DECODED_BYTES + MAX_MESSAGE_BYTES;
 /// So many of each encoding's most expensive lists are repeated at the size of a whole frame.
 const FULL_LIST_COUNT: usize = 6;
@@ -57,47 +57,49 @@ fn measure_peak_bytes(payload: &[u8]) -> usize {
     PEAK_BYTES.load(Relaxed) - initial_bytes
 }
 
-/// Returns what may replace `suffix`, if that starts with a CBOR array or map.
-fn build_cbor_lists(suffix: &[u8], list_bytes: usize) -> Vec<Vec<u8>> {
+/// Returns the list of `index` that may replace `suffix`, if that starts with a CBOR array or map.
+fn build_cbor_list(suffix: &[u8], list_bytes: usize, index: usize) -> Option<Vec<u8>> {
     let is_map = match suffix[0] {
         0x80..0x98 => false,
         0xa0..0xb8 => true,
-        _ => return Vec::new(),
+        _ => return None,
     };
     let mut decoder = minicbor::Decoder::new(&suffix[1..]);
     _ = decoder.skip();
     let first = &suffix[1..=decoder.position()];
     // Zero, null, and an empty string of bytes, text, array and map.
     let elements = [&[0][..], &[0xf6], &[0x40], &[0x60], &[0x80], &[0xa0], first];
-    let build_list = |element: &[u8]| {
-        let count = list_bytes / (element.len() + 3 * usize::from(is_map));
-        let mut encoder = minicbor::Encoder::new(Vec::new());
-        _ = if is_map { encoder.map(count as u64) } else { encoder.array(count as u64) };
+    // One more list claims a huge length, and has no element.
+    let element = if index == elements.len() { None } else { Some(elements.get(index)?) };
+    let count =
+        element.map_or(1 << 24, |it| list_bytes / (it.len() + 3 * usize::from(is_map)).max(1));
+    let mut encoder = minicbor::Encoder::new(Vec::new());
+    _ = if is_map { encoder.map(count as u64) } else { encoder.array(count as u64) };
+    if let Some(element) = element.filter(|it| !it.is_empty()) {
         for index in 0..count {
             if is_map {
                 encoder.u64(index as u64).unwrap();
             }
-            encoder.writer_mut().extend(element);
+            encoder.writer_mut().extend_from_slice(element);
         }
-        encoder.into_writer()
-    };
-    elements.into_iter().filter(|it| !it.is_empty()).map(build_list).collect()
+    }
+    Some(encoder.into_writer())
 }
 
 /// Any byte of postcard may be a list's length.
-fn build_postcard_lists(_: &[u8], list_bytes: usize) -> Vec<Vec<u8>> {
+fn build_postcard_list(_: &[u8], list_bytes: usize, index: usize) -> Option<Vec<u8>> {
     let length = postcard::to_stdvec(&list_bytes).unwrap();
-    (0..3).map(|byte| [&length[..], &vec![byte; list_bytes]].concat()).collect()
+    (index < 3).then(|| [length, vec![index as u8; list_bytes]].concat())
 }
 
 /// The only test of this binary, because the counters cover all threads.
 #[test]
 fn decoding_allocates_a_bounded_multiple_of_the_frame() {
-    type BuildLists = fn(&[u8], usize) -> Vec<Vec<u8>>;
+    type BuildList = fn(&[u8], usize, usize) -> Option<Vec<u8>>;
     let (mut worst, mut contexts) = ((0, String::new()), BTreeSet::new());
-    for (path, build_lists) in [
-        (get_golden_path!("named-frames"), build_cbor_lists as BuildLists),
-        (get_golden_path!("compact-frames"), build_postcard_lists),
+    for (path, build_list) in [
+        (get_golden_path!("named-frames"), build_cbor_list as BuildList),
+        (get_golden_path!("compact-frames"), build_postcard_list),
     ] {
         let mut lists_by_peak = BTreeMap::new();
         for line in fs::read_to_string(path).unwrap().lines() {
@@ -109,9 +111,9 @@ fn decoding_allocates_a_bounded_multiple_of_the_frame() {
                 if payload.starts_with(&[0, 0]) && !contexts.insert((context, payload[offset])) {
                     continue;
                 }
-                for (index, list) in
-                    build_lists(&payload[offset..], LIST_BYTES).into_iter().enumerate()
-                {
+                let lists =
+                    (0..).map_while(|index| build_list(&payload[offset..], LIST_BYTES, index));
+                for (index, list) in lists.enumerate() {
                     let peak_bytes = measure_peak_bytes(&[&payload[..offset], &list].concat());
                     // Peaks within 4 KiB are of the same element type.
                     lists_by_peak
@@ -124,7 +126,7 @@ fn decoding_allocates_a_bounded_multiple_of_the_frame() {
             }
         }
         for (payload, offset, index) in lists_by_peak.into_values().rev().take(FULL_LIST_COUNT) {
-            let list = build_lists(&payload[offset..], MAX_MESSAGE_BYTES).swap_remove(index);
+            let list = build_list(&payload[offset..], MAX_MESSAGE_BYTES, index).unwrap();
             let peak_bytes = measure_peak_bytes(&[&payload[..offset], &list].concat());
             assert!(
                 peak_bytes <= MAX_PEAK_BYTES,

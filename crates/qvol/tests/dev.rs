@@ -38,7 +38,7 @@ fn etcd_serves_only_clients_with_its_certificate() {
     for url in [port, port + 1].map(|port| format!("{prefix}:{port}/version")) {
         let is_served = |url: &str, directory: Option<&Path>| {
             let mut curl = Command::new("curl");
-            curl.args(["--fail", "--insecure", "--noproxy", "*", url]);
+            curl.args(["--fail", "--insecure", "--http1.1", "--noproxy", "*", url]);
             for (option, name) in [("--cert", "cert.pem"), ("--key", "key.pem")] {
                 directory.inspect(|directory| _ = curl.arg(option).arg(directory.join(name)));
             }

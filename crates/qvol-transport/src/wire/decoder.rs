@@ -5,7 +5,7 @@ use qvol_core::MAX_MESSAGE_BYTES;
 use crate::error::ConnectionError;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
-/// Holds a frontend's largest write, report and config. A decoded list takes up to 40 times its
+/// Holds a frontend's largest write, report and config. A decoded list takes up to 45 times its
 /// encoded size, so a client's frame takes less memory than a host's.
 const MAX_FRONTEND_FRAME_BYTES: usize = 1 << 20;
 

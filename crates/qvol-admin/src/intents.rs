@@ -71,7 +71,8 @@ impl Service {
                 .map(|name| size_bytes.saturating_sub(*get_size(name)))
                 .fold(0, u64::saturating_add)
         };
-        let permit = self.check_quota(tenant, measure_growth).await?;
+        let created_bytes = u128::from(size_bytes) * names.len() as u128;
+        let permit = self.check_quota(tenant, Some(created_bytes), measure_growth).await?;
         quota::release_request_permit();
         let (catalog, specs) = (self.catalog.clone(), specs.collect());
         let create =

@@ -1,5 +1,6 @@
 //! Runs one request at a time that adds to a tenant's provisioned bytes: in the cluster while the
-//! store is up, and otherwise on each node.
+//! store is up, and otherwise on each node. A create that has reserved its bytes on the node does not
+//! keep others waiting for a store that is down.
 
 use std::{
     collections::BTreeMap,
@@ -10,7 +11,7 @@ use std::{
 use qvol_catalog::{Catalog, Operation, OperationReply};
 use qvol_core::TenantId;
 use tokio::{
-    sync::{Mutex as AsyncMutex, oneshot},
+    sync::{Mutex as AsyncMutex, OwnedMutexGuard, oneshot, watch},
     time::{Instant, sleep, timeout},
 };
 use tracing::Instrument;
@@ -26,13 +27,55 @@ const EXPIRY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_FAILURE_COUNT: u32 = 3;
 
 #[derive(Default)]
-pub struct QuotaLocks(Mutex<BTreeMap<TenantId, Arc<AsyncMutex<()>>>>);
+pub struct QuotaLocks(Mutex<BTreeMap<TenantId, NodeLock>>);
+
+#[derive(Clone, Default)]
+struct NodeLock {
+    mutex: Arc<AsyncMutex<()>>,
+    /// Of this node's unfinished creates.
+    reserved_bytes: watch::Sender<u128>,
+}
+
+struct HeldLock {
+    _release_store_lock: oneshot::Sender<()>,
+    /// Shared with the task that holds the store's lock.
+    node_guard: Option<Arc<OwnedMutexGuard<()>>>,
+    reserved_bytes: watch::Sender<u128>,
+    own_reserved_bytes: u128,
+}
+
+impl Drop for HeldLock {
+    fn drop(&mut self) {
+        self.reserved_bytes.send_modify(|bytes| *bytes -= self.own_reserved_bytes);
+    }
+}
 
 /// Dropping it releases the tenant's lock.
 #[derive(Default)]
-pub struct QuotaPermit(Option<oneshot::Sender<()>>);
+pub struct QuotaPermit(Option<HeldLock>);
 
 impl QuotaPermit {
+    /// Returns the bytes of the other creates that run on this node.
+    pub fn get_reserved_bytes(&self) -> u128 {
+        self.0.as_ref().map_or(0, |lock| *lock.reserved_bytes.borrow())
+    }
+
+    pub async fn wait_for_reservations(&self) -> ApiResult<()> {
+        let Some(lock) = &self.0 else { return Ok(()) };
+        let mut receiver = lock.reserved_bytes.subscribe();
+        let result = timeout(LOCK_TIMEOUT, receiver.wait_for(|bytes| *bytes == 0)).await;
+        result.map(drop).map_err(|_| build_timeout_error())
+    }
+
+    /// Lets the node's next request start while this one does not hold the store's lock.
+    pub fn reserve_bytes(&mut self, bytes: u128) {
+        if let Some(lock) = &mut self.0 {
+            lock.own_reserved_bytes += bytes;
+            lock.reserved_bytes.send_modify(|sum| *sum += bytes);
+            lock.node_guard = None;
+        }
+    }
+
     /// Holds the permit until `operation` ends, even if its caller disconnects.
     pub async fn run_operation<T: Send + 'static>(
         self,
@@ -49,7 +92,7 @@ impl QuotaPermit {
 impl QuotaLocks {
     pub async fn lock_tenant(&self, catalog: &Catalog, tenant: TenantId) -> ApiResult<QuotaPermit> {
         crate::quota::release_request_permit();
-        let node_lock = self
+        let NodeLock { mutex, reserved_bytes } = self
             .0
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
@@ -58,22 +101,27 @@ impl QuotaLocks {
             .clone();
         let lock = StoreLock { catalog: catalog.clone(), tenant, holder: fastrand::u64(..) };
         let acquire = async {
-            let node_guard = node_lock.lock_owned().await;
+            let node_guard = Arc::new(mutex.lock_owned().await);
             let (acquired_sender, acquired_receiver) = oneshot::channel();
             let (release_sender, release_receiver) = oneshot::channel();
             // A task of its own releases the store's lock even if this future is dropped.
-            tokio::spawn(async move {
-                lock.hold_until(acquired_sender, release_receiver).await;
-                drop(node_guard);
-            });
-            acquired_receiver.await.ok().map(|()| QuotaPermit(Some(release_sender)))
+            tokio::spawn(lock.hold_until(node_guard.clone(), acquired_sender, release_receiver));
+            acquired_receiver.await.ok()?;
+            Some(QuotaPermit(Some(HeldLock {
+                _release_store_lock: release_sender,
+                node_guard: Some(node_guard),
+                reserved_bytes,
+                own_reserved_bytes: 0,
+            })))
         };
-        timeout(LOCK_TIMEOUT, acquire).await.ok().flatten().ok_or_else(|| {
-            ApiError::unavailable(
-                "an earlier create, resize or snapshot of this tenant has not ended; retry later",
-            )
-        })
+        timeout(LOCK_TIMEOUT, acquire).await.ok().flatten().ok_or_else(build_timeout_error)
     }
+}
+
+fn build_timeout_error() -> ApiError {
+    ApiError::unavailable(
+        "an earlier create, resize or snapshot of this tenant has not ended; retry later",
+    )
 }
 
 struct StoreLock {
@@ -83,8 +131,14 @@ struct StoreLock {
 }
 
 impl StoreLock {
-    async fn hold_until(&self, acquired: oneshot::Sender<()>, mut release: oneshot::Receiver<()>) {
-        let Self { tenant, holder, .. } = *self;
+    /// Keeps `node_guard` until the store fails, so that only one request of a node polls the store.
+    async fn hold_until(
+        self,
+        node_guard: Arc<OwnedMutexGuard<()>>,
+        acquired: oneshot::Sender<()>,
+        mut release: oneshot::Receiver<()>,
+    ) {
+        let Self { tenant, holder, .. } = self;
         let (mut failure_count, mut last_renewal) = (0, None::<(u64, Instant)>);
         while failure_count < MAX_FAILURE_COUNT && !acquired.is_closed() {
             let expired = last_renewal.filter(|(_, seen_at)| seen_at.elapsed() > EXPIRY_TIMEOUT);
@@ -100,10 +154,13 @@ impl StoreLock {
                 None => failure_count += 1,
             }
         }
+        let mut node_guard = (failure_count < MAX_FAILURE_COUNT).then_some(node_guard);
         if acquired.send(()).is_ok() {
             while timeout(RENEWAL_INTERVAL, &mut release).await.is_err() {
-                self.execute(Operation::LockTenant { tenant, holder, expired_revision: None })
-                    .await;
+                let renewal = Operation::LockTenant { tenant, holder, expired_revision: None };
+                if self.execute(renewal).await.is_none() {
+                    drop(node_guard.take());
+                }
             }
         }
         self.execute(Operation::UnlockTenant { tenant, holder }).await;

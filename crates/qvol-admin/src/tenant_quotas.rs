@@ -75,28 +75,47 @@ impl Service {
         Ok(policy.tenants.get(&tenant).and_then(|it| it.quota_bytes.value))
     }
 
-    /// Fails if `tenant` would exceed its quota by the bytes that `measure_growth` returns.
+    /// Fails if `tenant` would exceed its quota by the bytes that `measure_growth` returns. A create passes
+    /// the sum of its sizes as `created_bytes`, and may then overlap other creates.
     pub async fn check_quota(
         &self,
         tenant: Option<TenantId>,
-        measure_growth: impl FnOnce(&Provisioning) -> u64,
+        created_bytes: Option<u128>,
+        measure_growth: impl Fn(&Provisioning) -> u64,
     ) -> ApiResult<QuotaPermit> {
         let Some((tenant, quota_bytes)) = tenant.zip(self.find_quota(tenant).await?) else {
             return Ok(QuotaPermit::default());
         };
-        let permit = self.quota_locks.lock_tenant(&self.catalog, tenant).await?;
-        let provisioning = self.read_provisioning(tenant).await?;
-        let provisioned_bytes: u64 =
-            provisioning.volume_sizes.values().chain(provisioning.snapshot_sizes.values()).sum();
-        let growth_bytes = measure_growth(&provisioning);
-        if growth_bytes > quota_bytes.saturating_sub(provisioned_bytes) {
+        let mut permit = self.quota_locks.lock_tenant(&self.catalog, tenant).await?;
+        if created_bytes.is_none() {
+            permit.wait_for_reservations().await?;
+        }
+        loop {
+            // Before the survey, so that a create which ends meanwhile counts at least once.
+            let reserved_bytes = permit.get_reserved_bytes();
+            let provisioning = self.read_provisioning(tenant).await?;
+            let provisioned_bytes: u64 = provisioning
+                .volume_sizes
+                .values()
+                .chain(provisioning.snapshot_sizes.values())
+                .sum();
+            let growth_bytes = measure_growth(&provisioning);
+            let free_bytes = quota_bytes.saturating_sub(provisioned_bytes);
+            if reserved_bytes + u128::from(growth_bytes) <= free_bytes.into() {
+                created_bytes.into_iter().for_each(|bytes| permit.reserve_bytes(bytes));
+                return Ok(permit);
+            }
+            if growth_bytes <= free_bytes {
+                // Those creates may fail, or count twice.
+                permit.wait_for_reservations().await?;
+                continue;
+            }
             let name = self.cluster.get_catalog().await?.policy.format_tenant(tenant);
             return Err(ApiError::refused(format!(
                 "tenant {name} has provisioned {provisioned_bytes} bytes, and {growth_bytes} more \
                  would exceed its quota of {quota_bytes} bytes: delete volumes or snapshots, or see `qvol tenant set`"
             )));
         }
-        Ok(permit)
     }
 
     /// The operator's snapshots count too, but are never refused, so that no tenant can stop backups.
@@ -112,7 +131,7 @@ impl Service {
             let size_bytes = volume_sizes.get(volume).filter(|size| is_counted(snapshot, **size));
             size_bytes.unwrap_or(&0).saturating_sub(*existing_bytes.unwrap_or(&0))
         };
-        self.check_quota(scope.0, measure_growth).await
+        self.check_quota(scope.0, None, measure_growth).await
     }
 
     /// Sets `selector.id` if a quota may apply, so that the resize reaches the checked volume.
@@ -134,6 +153,6 @@ impl Service {
             let counted = provisioning.volume_sizes.get(&selector.name).filter(|_| !has_namesake);
             size_bytes.saturating_sub(*counted.unwrap_or(&volume.report.size_bytes))
         };
-        self.check_quota(location.tenant, measure_growth).await
+        self.check_quota(location.tenant, None, measure_growth).await
     }
 }

@@ -2,6 +2,7 @@
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.dev_cluster import DevCluster
 from harness.processes import start_thread
@@ -99,3 +100,15 @@ def generated_name_under_a_quota_without_store():
         assert call_api("POST", "/v1/volumes", generated) == 200
 
     check_duration(create_volume, 10)
+
+
+@register_case()
+def concurrent_creates_without_store_stay_within_quota():
+    cluster = DevCluster(3)
+    cluster.run_cli("tenant create blue --quota 3MiB")
+    cluster.run_cli("dev store stall")
+    command = "volume create job --generate-name --size 1MiB --tenant blue"
+    with ThreadPoolExecutor(8) as pool:
+        results = pool.map(lambda _: cluster.try_cli(command, via="node1"), range(8))
+        created_count = sum(result.returncode == 0 for result in results)
+    check_promise(created_count == 3, f"{created_count=}")

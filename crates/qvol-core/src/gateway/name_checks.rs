@@ -33,7 +33,7 @@ const IDLE_TIMEOUT: Duration = from_millis(500);
 /// The checks of this long share a broadcast.
 const BROADCAST_INTERVAL: Duration = from_millis(100);
 /// A create succeeds only once this many hosts hold the volume.
-const MIN_HOLDER_COUNT: usize = crate::REPLICA_COUNT / 2 + 1;
+pub(super) const MIN_HOLDER_COUNT: usize = crate::REPLICA_COUNT / 2 + 1;
 /// A standalone frontend has this many connected hosts broadcast for it, and one other.
 const CONNECTED_HOST_COUNT: usize = 2;
 

@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use super::name_checks::{NameChecks, RoundState};
+use super::name_checks::{MIN_HOLDER_COUNT, NameChecks, RoundState};
 use crate::{
     Message, NameAnswer, NameCheck, NameKind, NodeId, OpenError, REPLICA_COUNT, SearchTarget,
     StoredName, VolumeConfig, VolumeId, VolumeLocation, VolumeSelector,
@@ -230,7 +230,8 @@ impl Resolution {
             Err(OpenError::DeletedVolume)
         } else if candidates.is_empty() || self.are_all_denied(context, &candidates) {
             // A listed volume may have moved to hosts that are down.
-            let may_time_out = candidates.keys().all(|it| self.lookup.is_denied_by_store(*it));
+            let may_time_out = candidates.keys().all(|it| self.lookup.is_denied_by_store(*it))
+                || self.is_absence_proven(context);
             Err(self.advance_without_candidates(context, budget, graph, may_time_out)?)
         } else {
             self.choose_candidate(context, &candidates, budget, checks, graph)?
@@ -253,7 +254,7 @@ impl Resolution {
         self.lookup.is_awaiting_host(context.now)
     }
 
-    /// Whether the `candidates` are doubtful, and all their own hosts lack them. A cached listing can outlast the
+    /// Whether the `candidates` are doubtful, and their own hosts lack them. A cached listing can outlast the
     /// tombstones of its volume.
     fn are_all_denied(
         &self,
@@ -261,9 +262,13 @@ impl Resolution {
         candidates: &BTreeMap<VolumeId, BTreeSet<NodeId>>,
     ) -> bool {
         candidates.iter().all(|(volume, nodes)| {
+            // The store's denial refuses the name without the other hosts, so it needs all of these.
+            let may_miss_host =
+                nodes.len() >= REPLICA_COUNT && !self.lookup.is_denied_by_store(*volume);
+            let max_silent_count = if may_miss_host { MIN_HOLDER_COUNT - 1 } else { 0 };
             self.lookup.is_listing_doubtful(context, *volume)
                 && !self.found.contains_key(volume)
-                && nodes.is_subset(&self.lookup.answered)
+                && nodes.difference(&self.lookup.answered).count() <= max_silent_count
                 && context
                     .routes
                     .get(*volume)
@@ -484,14 +489,14 @@ impl Resolution {
             let source =
                 context.routes.get(other).and_then(|it| it.config.as_ref()?.recovered_from);
             // The store supersedes a cached listing, as that host's next sync will, and so does the word of
-            // all hosts that the volume is gone. Nothing supersedes a replica.
-            let is_gone =
-                self.have_all_answered(context) && !self.lookup.held_volumes.contains(&other);
+            // the hosts that the volume is gone. Nothing supersedes a replica.
+            let created_unix_time = self.found.get(&other).map_or(0, |it| it.created_unix_time);
+            let is_gone = !self.lookup.held_volumes.contains(&other)
+                && (self.have_all_answered(context)
+                    || (created_unix_time < config.created_unix_time
+                        && self.is_absence_proven(context)));
             let is_superseded = (stored_owner == Some(config.volume) || is_gone)
-                && self
-                    .found
-                    .get(&other)
-                    .is_none_or(|it| it.created_unix_time <= config.created_unix_time);
+                && created_unix_time <= config.created_unix_time;
             let is_found_owner =
                 self.rivals.get(&other).is_some_and(|is_cached| !(*is_cached && is_superseded))
                     && config.recovered_from != Some(other)
@@ -562,10 +567,20 @@ impl Resolution {
     }
 
     fn have_all_answered(&self, context: &Context) -> bool {
+        self.count_silent_hosts(context) == Some(0)
+    }
+
+    /// Whether a volume that no answer has named can never serve: the silent hosts are too few for a majority.
+    fn is_absence_proven(&self, context: &Context) -> bool {
+        self.count_silent_hosts(context).is_some_and(|count| count < MIN_HOLDER_COUNT)
+            && !self.lookup.is_awaiting_host(context.now)
+    }
+
+    fn count_silent_hosts(&self, context: &Context) -> Option<usize> {
         // A new or wiped host knows only a few hosts, or just itself, until a catalog has arrived.
         let hosts = &context.directory.get_catalog().hosts;
-        hosts.keys().all(|node| self.lookup.answered.contains(node))
-            && hosts.len() >= self.max_host_count.max(REPLICA_COUNT)
+        (hosts.len() >= self.max_host_count.max(REPLICA_COUNT))
+            .then(|| hosts.keys().filter(|node| !self.lookup.answered.contains(node)).count())
     }
 
     /// Asks `node` until it has answered. Returns whether this call sent a message.

@@ -33,6 +33,7 @@ pub(super) struct Client {
     /// It reconnects only for a request.
     is_lazy: bool,
     is_refused: bool,
+    last_open_error: Option<OpenError>,
 }
 
 impl World {
@@ -90,6 +91,7 @@ impl World {
             thinking_count: 0,
             is_lazy: false,
             is_refused: false,
+            last_open_error: None,
         });
         self.machines[node].clients.push(client);
         client
@@ -105,6 +107,10 @@ impl World {
         let client = self.add_client_as(node, self.clients[source].volume, identity);
         self.history.record_source(client, source);
         client
+    }
+
+    pub fn get_open_error(&self, client: ClientIndex) -> Option<&OpenError> {
+        self.clients[client].last_open_error.as_ref()
     }
 
     /// Returns why the client's last handshake was refused, unless one has succeeded since.
@@ -367,6 +373,7 @@ impl World {
                     || expected_snapshot.is_some_and(|id| listed.find_by_id(id).is_none()),
                 "client{client} was refused a snapshot that exists"
             );
+            self.clients[client].last_open_error = result.err();
             self.hang_up(client, CloseKind::Closed);
             return self.schedule_after(REFUSED_RECONNECT_DELAY, Task::Connect(client));
         };

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use qvol_core::{
-    Call, CallError, CatalogCopy, CommandAction, DeleteCondition, HostCall, Message, ReplicaAction,
-    ReplicaCommand, Reply, VolumeConfig, VolumeId, VolumeLocation,
+    Call, CallError, CatalogCopy, CommandAction, DeleteCondition, HostCall, Message, OpenError,
+    ReplicaAction, ReplicaCommand, Reply, VolumeConfig, VolumeId, VolumeLocation,
 };
 
 use crate::cluster::*;
@@ -264,7 +264,7 @@ fn list_forgotten_volume(cluster: &mut Cluster, node: usize, name: &str, created
 }
 
 #[test]
-fn an_outdated_listing_blocks_a_name_only_if_it_is_newer_or_a_host_is_down() {
+fn an_outdated_listing_blocks_a_name_only_if_it_is_newer_or_two_hosts_are_down() {
     for host_count in [8, 200] {
         let mut cluster = Cluster::new(WorldOptions { host_count, ..build_options() }, 16 * 4096);
         cluster.wait_for_controller(A);
@@ -275,6 +275,10 @@ fn an_outdated_listing_blocks_a_name_only_if_it_is_newer_or_a_host_is_down() {
         list_forgotten_volume(&mut cluster, 6, &name, 0);
         assert_eq!(resolve_name(&mut cluster, E, &name), Ok(volume));
         cluster.crash(7);
+        for node in [E, 6] {
+            assert_eq!(resolve_name(&mut cluster, node, &name), Ok(volume));
+        }
+        cluster.crash(D);
         assert!(is_refused(resolve_name(&mut cluster, E, &name)));
     }
 }
@@ -292,6 +296,31 @@ fn a_frontend_refuses_a_listed_name_without_the_store_once_all_hosts_deny_it() {
         let selector = qvol_core::VolumeSelector { name: "deleted".into(), id };
         let lookup = cluster.start_call(F, Call::FindVolume(selector));
         assert_eq!(cluster.wait_for_call(lookup), Err(CallError::NotFound));
+    }
+}
+
+/// The volume may have a majority on two silent hosts, but not on one. The listing names C, and not E.
+#[test]
+fn a_frontend_waits_for_a_listed_name_only_if_the_silent_hosts_can_hold_it() {
+    for silent_hosts in [&[C][..], &[E], &[C, E]] {
+        let mut cluster = Cluster::new(build_options(), 16 * 4096);
+        cluster.run_for(from_millis(3000));
+        let name = cluster.get_config(VOLUME).name.clone();
+        for node in [A, B, C] {
+            cluster.wipe_disk(node);
+            cluster.start_node(node);
+        }
+        cluster.crash(F);
+        cluster.start_node(F);
+        cluster.run_for(from_millis(3000));
+        list_forgotten_volume(&mut cluster, F, &name, 0);
+        silent_hosts.iter().for_each(|node| cluster.crash(*node));
+        let client = cluster.add_client(F, VOLUME);
+        cluster.run_for(from_millis(35_000));
+        assert_eq!(
+            cluster.get_open_error(client),
+            (silent_hosts.len() == 1).then_some(&OpenError::Undetermined)
+        );
     }
 }
 

@@ -10,8 +10,8 @@ Leaving the boot id out of that identity is unsafe, because pidfs inodes repeat 
 
 A second independent model-run test then followed that advice after an upgrade. The old records had the container's boot id, so the kernel's looked like a reboot.
 A node in a container therefore saves the kernel's boot ids in `boot-ids` in its state directory, and only those end a process outside its namespace.
-`qvol attach` has no such directory, so its outside guests must stop before the mount is added.
+`qvol attach` does the same if the file is a mount. Otherwise its container has never had an id of its own, and often has no lasting directory.
 
 Cost: such a container needs the host's file mounted. A record without a machine id, from 0.2.0 or from a frontend without `/etc/machine-id`, outlasts a reboot until a handover or `unfence`.
 
-Tests: the cases `containers.own_boot_id_ends_no_guest` and `kernel_boot_id_after_upgrade`, and `a_containers_boot_id_ends_only_the_processes_of_a_container`.
+Tests: the cases `containers.own_boot_id_ends_no_guest`, `kernel_boot_id_after_upgrade` and `kernel_boot_id_after_upgrade_of_frontend`, and `a_containers_boot_id_ends_only_the_processes_of_a_container`.

@@ -53,6 +53,8 @@ pub struct NbdOptions {
     pub is_read_only: bool,
     /// For each listener separately, so that remote clients cannot lock out local ones.
     pub max_connections: u16,
+    /// Where a standalone frontend in a container saves the kernel's boot ids.
+    pub boot_id_directory: Option<PathBuf>,
 }
 
 impl NbdOptions {
@@ -63,6 +65,7 @@ impl NbdOptions {
             allowed_networks: self.allowed_networks.clone(),
             tls_config: self.tls_config.clone(),
             allowed_volumes: self.allowed_volumes.clone(),
+            boot_id_directory: self.boot_id_directory.clone(),
             ..*self
         })
     }
@@ -78,6 +81,7 @@ impl Default for NbdOptions {
             allowed_volumes: None,
             is_read_only: false,
             max_connections: 4096,
+            boot_id_directory: None,
         }
     }
 }

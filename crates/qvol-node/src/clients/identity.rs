@@ -7,7 +7,8 @@ use std::{
         fd::{AsFd, OwnedFd},
         unix::fs::MetadataExt,
     },
-    path::Path,
+    path::{Path, PathBuf},
+    thread::{self, JoinHandle},
 };
 
 use nix::sys::socket::{
@@ -30,6 +31,8 @@ const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// The kernel's `PROC_PID_INIT_INO`.
 const INITIAL_PID_NAMESPACE: u64 = 0xEFFF_FFFC;
 const BOOT_ID_FILE: &str = "boot-ids";
+/// Each line has a boot id and its [`ProcessTable::read_machine_key`], the newest first.
+const MACHINE_BOOT_FILE: &str = "machine-boots";
 /// A record from an earlier boot than these outlasts it until a handover.
 const MAX_BOOT_ID_COUNT: usize = 16;
 
@@ -63,8 +66,10 @@ impl BootScope {
 pub struct ProcessTable {
     boot_id: String,
     pub boot_scope: BootScope,
-    /// The kernel's boot ids that this node has seen from a container. `None` without a state directory.
+    /// The kernel's boot ids that this server has seen from a container. `None` if it saves none.
     kernel_boot_ids: Option<Vec<String>>,
+    /// The earlier boots in which this node ran on this machine.
+    ended_boot_ids: Vec<String>,
     pid_namespace: u64,
     /// Whether `/proc` shows true start times, under the pids of `pid_namespace`.
     is_procfs_usable: bool,
@@ -74,7 +79,11 @@ pub struct ProcessTable {
 }
 
 impl ProcessTable {
-    pub fn open(cache_directory: Option<&Path>) -> io::Result<Self> {
+    /// A node has a `cache_directory`, and a standalone frontend a `boot_id_directory`.
+    pub fn open(
+        cache_directory: Option<&Path>,
+        boot_id_directory: Option<&Path>,
+    ) -> io::Result<Self> {
         let status = fs::read_to_string("/proc/self/status")?;
         // An outer namespace's `/proc` lists one pid for each level.
         let is_own_procfs = (status.lines().find_map(|line| line.strip_prefix("NSpid:")))
@@ -91,10 +100,46 @@ impl ProcessTable {
             is_procfs_usable: is_own_procfs && !is_time_shifted,
             watched: BTreeMap::new(),
             kernel_boot_ids: None,
+            ended_boot_ids: Vec::new(),
         };
-        table.kernel_boot_ids =
-            cache_directory.map(|it| table.load_boot_ids(&it.join(BOOT_ID_FILE)));
+        // Without that mount the container has never had its own boot id, and needs no lasting directory.
+        let boot_id_directory = boot_id_directory.filter(|_| is_on_procfs && is_boot_id_mounted());
+        table.kernel_boot_ids = (cache_directory.or(boot_id_directory))
+            .map(|it| table.load_boot_ids(&it.join(BOOT_ID_FILE)));
+        if let Some((directory, key)) = cache_directory.zip(table.read_machine_key()) {
+            table.load_ended_boots(directory.join(MACHINE_BOOT_FILE), &key);
+        }
         Ok(table)
+    }
+
+    /// Returns what a standalone frontend also takes for the same machine. A container that has the kernel's
+    /// boot id has no key, because it can move with all its files while the machine keeps running.
+    fn read_machine_key(&self) -> Option<String> {
+        let read_word =
+            |path| Some(fs::read_to_string(path).ok()?.split_whitespace().next()?.to_owned());
+        let scope = match self.boot_scope {
+            BootScope::Container => "container",
+            BootScope::Kernel if self.pid_namespace == INITIAL_PID_NAMESPACE => "kernel",
+            BootScope::Kernel => return None,
+        };
+        let (machine_id, hostname) =
+            (read_word("/etc/machine-id")?, read_word("/proc/sys/kernel/hostname")?);
+        Some(format!("{scope} {machine_id} {hostname}"))
+    }
+
+    /// Also saves the present boot, in the returned thread, so that a start does not wait for the disk.
+    fn load_ended_boots(&mut self, path: PathBuf, machine_key: &str) -> Option<JoinHandle<()>> {
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        let lines = Vec::from_iter(text.lines().take(MAX_BOOT_ID_COUNT));
+        let entries = lines.iter().filter_map(|line| line.split_once(' '));
+        let ended = entries.filter(|(id, key)| *key == machine_key && *id != self.boot_id);
+        self.ended_boot_ids = ended.map(|(id, _)| id.to_owned()).collect();
+        let line = format!("{} {machine_key}", self.boot_id);
+        if lines.contains(&line.as_str()) {
+            return None;
+        }
+        let text = format!("{line}\n{}", lines.join("\n"));
+        thread::Builder::new().spawn(move || save_boot_ids(&path, text)).ok()
     }
 
     /// Adds the present one, if it is the kernel's and a client can be outside the pid namespace.
@@ -106,9 +151,7 @@ impl ProcessTable {
             && !boot_ids.contains(&self.boot_id)
         {
             boot_ids.insert(0, self.boot_id.clone());
-            if let Err(error) = durable_files::write_atomically(path, boot_ids.join("\n"), 0o600) {
-                tracing::warn!(path = %path.display(), %error, "cannot save the boot id");
-            }
+            save_boot_ids(path, boot_ids.join("\n"));
         }
         boot_ids
     }
@@ -151,7 +194,13 @@ impl ProcessTable {
 
     /// Returns the state of a `client` that has no connection.
     pub fn get_state(&self, client: &ClientId) -> ClientState {
-        if client.get_boot_id().is_some_and(|boot_id| boot_id != self.boot_id)
+        // Unlike `OtherBoot`, this also ends the guest of another frontend of the machine.
+        let is_of_ended_boot = |process: &ProcessId| {
+            self.ended_boot_ids.contains(&process.boot_id) && self.boot_scope.contains(process)
+        };
+        if client.is_guest() && client.get_process().is_some_and(is_of_ended_boot) {
+            ClientState::Exited
+        } else if client.get_boot_id().is_some_and(|boot_id| boot_id != self.boot_id)
             && client.get_process().is_none_or(|process| self.has_boot_ended(process))
         {
             ClientState::OtherBoot
@@ -205,6 +254,21 @@ impl ProcessTable {
     }
 }
 
+fn is_boot_id_mounted() -> bool {
+    let mounts = fs::read_to_string("/proc/self/mountinfo").unwrap_or_default();
+    mounts.lines().any(|line| line.split(' ').nth(4) == Some(BOOT_ID_PATH))
+}
+
+fn save_boot_ids(path: &Path, text: String) {
+    let result = path.parent().map_or(Ok(()), |it| durable_files::create_directory(it, 0o700));
+    if let Err(error) = result.and_then(|()| durable_files::write_atomically(path, text, 0o600)) {
+        tracing::warn!(
+            path = %path.display(), %error,
+            "cannot save the boot id, so a guest may need a handover after a reboot; check `state_directory`"
+        );
+    }
+}
+
 /// Returns the pidfd of the peer of `socket` with its inode, if the kernel has pidfs.
 fn open_peer_pidfd(socket: impl AsFd) -> io::Result<Option<(u64, OwnedFd)>> {
     use nix::errno::Errno::{EMFILE, ENFILE, ENOMEM};
@@ -244,7 +308,7 @@ mod tests {
 
     #[test]
     fn a_live_process_is_dead_only_if_it_reuses_the_pid() {
-        let mut table = ProcessTable::open(None).unwrap();
+        let mut table = ProcessTable::open(None, None).unwrap();
         let own = identify_self(&mut table);
         assert_eq!(own.pid.unwrap().number, std::process::id());
         assert!(!is_dead(&table, own.clone()));
@@ -257,7 +321,7 @@ mod tests {
 
     #[test]
     fn a_containers_boot_id_ends_only_the_processes_of_a_container() {
-        let mut table = ProcessTable::open(None).unwrap();
+        let mut table = ProcessTable::open(None, None).unwrap();
         for (attributes, is_contained) in
             [("inode=4", false), ("pid=1,ns=4026531836", false), ("pid=1,ns=2", true)]
         {
@@ -273,7 +337,7 @@ mod tests {
     #[test]
     fn a_reboot_ends_a_process_outside_the_namespace_only_under_a_saved_boot_id() {
         let directory = tempfile::tempdir().unwrap();
-        let mut table = ProcessTable::open(None).unwrap();
+        let mut table = ProcessTable::open(None, None).unwrap();
         (table.pid_namespace, table.boot_scope) = (2, BootScope::Kernel);
         for boot_id in ["first", "second"] {
             table.boot_id = boot_id.into();
@@ -285,8 +349,24 @@ mod tests {
     }
 
     #[test]
+    fn a_node_proves_the_end_of_only_its_own_machines_earlier_boots() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut table = ProcessTable::open(None, None).unwrap();
+        table.boot_scope = BootScope::Kernel;
+        for (boot_id, machine_key) in [("original", "a"), ("first", "b"), ("second", "b")] {
+            table.boot_id = boot_id.into();
+            let path = directory.path().join(MACHINE_BOOT_FILE);
+            table.load_ended_boots(path, machine_key).unwrap().join().unwrap();
+        }
+        for boot_id in ["original", "first", "second", "other"] {
+            let guest = format!("vm@{boot_id}/process,inode=4").parse().unwrap();
+            assert_eq!(table.get_state(&guest) == ClientState::Exited, boot_id == "first");
+        }
+    }
+
+    #[test]
     fn an_exit_is_proven_only_by_a_pidfd_or_by_a_pid_of_this_namespace() {
-        let mut table = ProcessTable::open(None).unwrap();
+        let mut table = ProcessTable::open(None, None).unwrap();
         let mut child = Command::new("true").spawn().unwrap();
         let pidfd = pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).unwrap();
         let pid = NamespacedPid { namespace: table.pid_namespace, number: child.id() };

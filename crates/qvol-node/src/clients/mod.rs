@@ -121,7 +121,8 @@ impl Clients {
         connection_path: Option<PathBuf>,
         registry: &Registry,
     ) -> io::Result<Self> {
-        let processes = ProcessTable::open(connection_path.as_deref().and_then(|it| it.parent()))?;
+        let cache_directory = connection_path.as_deref().and_then(|it| it.parent());
+        let processes = ProcessTable::open(cache_directory, options.boot_id_directory.as_deref())?;
         let mut clients = Self {
             registry: registry.try_clone()?,
             listeners: Vec::new(),

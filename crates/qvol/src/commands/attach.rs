@@ -92,6 +92,7 @@ impl AttachArgs {
                 allowed_volumes: (!self.volumes.is_empty())
                     .then(|| self.volumes.into_iter().collect()),
                 is_read_only: self.read_only,
+                boot_id_directory: Some(config.node.state_directory.clone()),
                 ..NbdOptions::default()
             },
             cache_directory: None,

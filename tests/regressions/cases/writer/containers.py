@@ -6,6 +6,7 @@ import time
 import uuid
 from pathlib import Path
 
+from harness.cluster import get_program, is_listening
 from harness.guests import (
     check_io,
     check_refusal,
@@ -14,6 +15,8 @@ from harness.guests import (
     start_guest,
     try_handshake,
 )
+from harness.processes import start_process
+from harness.qemu import Qemu
 from harness.verdicts import check_promise, register_case, require_condition
 
 
@@ -28,9 +31,12 @@ def start_container(cluster, has_own_boot_id):
     cluster.start_nodes("node4", prefix=(*unshare, "sh", "-c", script, "sh"))
 
 
-def restart_container(cluster, has_own_boot_id):
-    pid = cluster.nodes["node4"].pid
+def stop_container(pid):
     os.kill(int(Path(f"/proc/{pid}/task/{pid}/children").read_text()), signal.SIGTERM)
+
+
+def restart_container(cluster, has_own_boot_id):
+    stop_container(cluster.nodes["node4"].pid)
     require_condition(lambda: not cluster.is_node_running("node4"), 20, "the exit")
     start_container(cluster, has_own_boot_id)
 
@@ -63,6 +69,41 @@ def kernel_boot_id_after_upgrade():
         cluster.upgrade_nodes(node)
     restart_container(cluster, has_own_boot_id=False)
     check_refusal(cluster, "node1", "unix", export)
+
+
+@register_case()
+def kernel_boot_id_after_upgrade_of_frontend():
+    """As above for `qvol attach`. Its container then gets the host's file as a mount."""
+    cluster = start_cluster()
+    socket_path, own_path = cluster.directory / "vm.sock", cluster.directory / "boot_id"
+    own_path.write_text(f"{uuid.uuid4()}\n")
+    kernel_path = "/proc/sys/kernel/random/boot_id"
+
+    def start_frontend(program, source_path):
+        socket_path.unlink(missing_ok=True)
+        script = f'mount --bind {source_path} {kernel_path} && exec "$@"'
+        prefix = (
+            "unshare",
+            "--pid",
+            "--mount-proc",
+            "--kill-child",
+            "sh",
+            "-c",
+            script,
+        )
+        _, *arguments = cluster.build_command(f"attach --socket {socket_path}")
+        process = start_process(*prefix, "sh", get_program(program), *arguments)
+        require_condition(lambda: is_listening(socket_path), 20, socket_path)
+        return process
+
+    frontend = start_frontend("QVOL_011C162", own_path)
+    guest = Qemu(cluster.get_qemu_arguments(f"--socket {socket_path}"), ())
+    check_io(guest, "aio_write -P 1 0 4k")
+    stop_container(frontend.pid)
+    frontend.wait(20)
+    start_frontend("QVOL", kernel_path)
+    time.sleep(3)
+    check_refusal(cluster, "node1", "unix", get_export(guest.disk_arguments))
 
 
 @register_case()

@@ -10,7 +10,7 @@
 
 **Cost.** Beside two running surveys, a report waits for one of them to end.
 
-**Under a quota,** a create with a generated name still waited behind the tenant's creates that waited for the store. A create now reserves its bytes on the node, and gives up the node's lock once the store fails.
+**Under a quota,** a create with a generated name still waited behind the tenant's creates that waited for the store. A create now reserves its bytes on the node, and gives up the node's lock once the store fails. Those in its queue do not repeat its attempts.
 The next create proceeds if it fits beside the reservations, and otherwise waits for them. A resize or snapshot always waits, because its growth depends on the volumes that exist.
 
 **Tests.** `tenant_requests.handover_beside_creates_without_store`, `.handovers_beside_dead_host`, `.generated_name_under_a_quota_without_store`, `.concurrent_creates_without_store_stay_within_quota`, and `concurrent_reports_share_their_surveys` in `qvol-admin`.

@@ -29,9 +29,12 @@ const MAX_FAILURE_COUNT: u32 = 3;
 #[derive(Default)]
 pub struct QuotaLocks(Mutex<BTreeMap<TenantId, NodeLock>>);
 
+type NodeGuard = OwnedMutexGuard<Option<Instant>>;
+
 #[derive(Clone, Default)]
 struct NodeLock {
-    mutex: Arc<AsyncMutex<()>>,
+    /// Holds when a request last gave up on the store's lock.
+    mutex: Arc<AsyncMutex<Option<Instant>>>,
     /// Of this node's unfinished creates.
     reserved_bytes: watch::Sender<u128>,
 }
@@ -39,7 +42,7 @@ struct NodeLock {
 struct HeldLock {
     _release_store_lock: oneshot::Sender<()>,
     /// Shared with the task that holds the store's lock.
-    node_guard: Option<Arc<OwnedMutexGuard<()>>>,
+    node_guard: Option<Arc<NodeGuard>>,
     reserved_bytes: watch::Sender<u128>,
     own_reserved_bytes: u128,
 }
@@ -99,14 +102,19 @@ impl QuotaLocks {
             .entry(tenant)
             .or_default()
             .clone();
-        let lock = StoreLock { catalog: catalog.clone(), tenant, holder: fastrand::u64(..) };
+        let lock = StoreLock {
+            catalog: catalog.clone(),
+            tenant,
+            holder: fastrand::u64(..),
+            requested_at: Instant::now(),
+        };
         let acquire = async {
-            let node_guard = Arc::new(mutex.lock_owned().await);
+            let node_guard = mutex.lock_owned().await;
             let (acquired_sender, acquired_receiver) = oneshot::channel();
             let (release_sender, release_receiver) = oneshot::channel();
             // A task of its own releases the store's lock even if this future is dropped.
-            tokio::spawn(lock.hold_until(node_guard.clone(), acquired_sender, release_receiver));
-            acquired_receiver.await.ok()?;
+            tokio::spawn(lock.hold_until(node_guard, acquired_sender, release_receiver));
+            let node_guard = acquired_receiver.await.ok()?;
             Some(QuotaPermit(Some(HeldLock {
                 _release_store_lock: release_sender,
                 node_guard: Some(node_guard),
@@ -128,19 +136,21 @@ struct StoreLock {
     catalog: Catalog,
     tenant: TenantId,
     holder: u64,
+    requested_at: Instant,
 }
 
 impl StoreLock {
     /// Keeps `node_guard` until the store fails, so that only one request of a node polls the store.
     async fn hold_until(
         self,
-        node_guard: Arc<OwnedMutexGuard<()>>,
-        acquired: oneshot::Sender<()>,
+        mut node_guard: NodeGuard,
+        acquired: oneshot::Sender<Arc<NodeGuard>>,
         mut release: oneshot::Receiver<()>,
     ) {
         let Self { tenant, holder, .. } = self;
         let (mut failure_count, mut last_renewal) = (0, None::<(u64, Instant)>);
-        while failure_count < MAX_FAILURE_COUNT && !acquired.is_closed() {
+        // The requests in the node's queue do not each repeat the attempts that they have waited for.
+        while *node_guard < Some(self.requested_at) && !acquired.is_closed() {
             let expired = last_renewal.filter(|(_, seen_at)| seen_at.elapsed() > EXPIRY_TIMEOUT);
             let expired_revision = expired.map(|(revision, _)| revision);
             match self.execute(Operation::LockTenant { tenant, holder, expired_revision }).await {
@@ -151,11 +161,14 @@ impl StoreLock {
                     sleep(POLL_INTERVAL).await;
                 }
                 Some(_) => break,
-                None => failure_count += 1,
+                None if failure_count + 1 < MAX_FAILURE_COUNT => failure_count += 1,
+                None => *node_guard = Some(Instant::now()),
             }
         }
-        let mut node_guard = (failure_count < MAX_FAILURE_COUNT).then_some(node_guard);
-        if acquired.send(()).is_ok() {
+        let is_held = *node_guard < Some(self.requested_at);
+        let shared_guard = Arc::new(node_guard);
+        let mut node_guard = is_held.then(|| shared_guard.clone());
+        if acquired.send(shared_guard).is_ok() {
             while timeout(RENEWAL_INTERVAL, &mut release).await.is_err() {
                 let renewal = Operation::LockTenant { tenant, holder, expired_revision: None };
                 if self.execute(renewal).await.is_none() {

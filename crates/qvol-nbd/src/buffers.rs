@@ -111,6 +111,10 @@ pub struct Output {
 }
 
 impl Output {
+    pub fn has_probe(&self) -> bool {
+        self.probe_bytes > 0
+    }
+
     pub fn len(&self) -> usize {
         self.chunk_bytes + self.tail.len()
     }

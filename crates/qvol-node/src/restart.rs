@@ -68,22 +68,25 @@ pub(crate) enum Step {
 
 pub(crate) struct StepRequest {
     step: Step,
+    keeps_probes: bool,
     result_sender: mpsc::Sender<Result<(), RestartError>>,
 }
 
 /// Makes [`crate::Host::run_until_suspended`] return a [`SuspendedHost`]. Clients are served until the last moment,
-/// through the other hosts. `is_quiet` says whether `execve` would wait for no thread.
+/// through the other hosts. `is_quiet` says whether `execve` would wait for no thread, and
+/// `keeps_probes` whether the next binary can continue a connection that has been probed.
 ///
 /// After [`RestartError::HungDisk`] the caller must stop the process. After any other error the host
 /// serves as before.
 pub fn suspend_host(
     gateway: &Handle,
     shards: &Shards,
+    keeps_probes: bool,
     is_quiet: impl Fn() -> bool,
 ) -> Result<(), RestartError> {
     let run_step = |step| {
         let (result_sender, result) = mpsc::channel();
-        gateway.request_restart_step(StepRequest { step, result_sender });
+        gateway.request_restart_step(StepRequest { step, keeps_probes, result_sender });
         result.recv().unwrap_or(Err(RestartError::Stopping))
     };
     run_step(Step::HandOver)?;
@@ -161,7 +164,8 @@ impl Restart {
             }
             Some(Step::HandOver) => {}
             Some(Step::Drain) if gateway.is_quiescent() => {
-                let (clients, sockets) = clients.save(gateway);
+                let keeps_probes = self.request.as_ref().is_some_and(|it| it.keeps_probes);
+                let (clients, sockets) = clients.save(gateway, keeps_probes);
                 let (hosts, frontend) =
                     (gateway.get_catalog().hosts.clone(), gateway.save_frontend());
                 self.finish_step(Ok(()));

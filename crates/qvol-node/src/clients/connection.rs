@@ -45,7 +45,9 @@ pub enum CloseReason {
     UntaggedWrite,
     #[error("the hosts refuse this process as a duplicate, so the client must reconnect")]
     DuplicateProcess,
-    #[error("a TLS connection cannot outlast a restart, so the client must reconnect")]
+    #[error(
+        "a TLS connection cannot outlast a restart, nor a probed one a rollback, so the client must reconnect"
+    )]
     Restart,
     #[error("the restarted process has another identity, or does not allow the client's address")]
     ChangedConfig,

@@ -81,13 +81,15 @@ impl Clients {
     }
 
     /// Closes the TLS connections, whose keys cannot be passed on, and returns the others with their
-    /// sockets. `node` must be quiescent.
-    pub fn save(&mut self, node: &mut Gateway) -> (SavedClients, Vec<OwnedFd>) {
+    /// sockets. `node` must be quiescent. Without `keeps_probes`, it also closes the probed ones, whose next
+    /// reply would repeat the probe's bytes.
+    pub fn save(&mut self, node: &mut Gateway, keeps_probes: bool) -> (SavedClients, Vec<OwnedFd>) {
         for index in Vec::from_iter(self.connections.iter().map(|(index, _)| index)) {
             let connection = &self.connections[index];
             let is_starting_tls =
                 matches!(&connection.phase, Phase::Negotiating(it) if it.step == Step::StartingTls);
-            if is_starting_tls || connection.stream.is_encrypted() {
+            let would_lose_probe = connection.output.has_probe() && !keeps_probes;
+            if is_starting_tls || would_lose_probe || connection.stream.is_encrypted() {
                 self.close_connection(index, &CloseReason::Restart, node);
             }
         }

@@ -21,7 +21,7 @@ from harness.guests import (
     try_handshake,
 )
 from harness.nbd_client import HandshakeRefused, NbdClient
-from harness.processes import run_command, start_process, start_thread
+from harness.processes import get_program, run_command, start_process, start_thread
 from harness.qemu import Qemu, is_successful
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
@@ -62,6 +62,18 @@ def probed_guest_keeps_its_connection():
     check_io(guest, "aio_write -P 2 0 4k", "aio_read -P 2 0 4k")
     is_kept = run_command(*list_sockets).stdout.split()[2:] == addresses
     check_promise(unread_bytes == "1" and is_kept, f"{unread_bytes=}, {is_kept=}")
+
+
+@register_case()
+def probed_guest_survives_rollback():
+    """The earlier release would repeat the probe's byte, and QEMU never reconnects after a wrong magic number."""
+    cluster = start_cluster()
+    guest = start_guest(cluster, "node1", "tcp")
+    check_io(guest, "aio_write -P 1 0 4k")
+    check_refusal(cluster, "node1", "tcp", get_export(guest.disk_arguments))
+    reload = ("reload", "--force", "--binary", get_program("QVOL_011C162"))
+    run_command(cluster.program, *reload, cluster.nodes["node1"].pid)
+    check_io(guest, "aio_read -P 1 0 4k", "aio_write -P 2 0 4k")
 
 
 @register_case()

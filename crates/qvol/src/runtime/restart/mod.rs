@@ -27,6 +27,8 @@ use self::inheritance::{FORMAT_VERSION, Inheritance, build_command, copy_listene
 use super::{cache_directory::check_feature_level, listeners};
 use crate::config::{Config, NodeConfig};
 
+/// `--check-restart` prints this line if the binary reads a connection's `probe_bytes`. 0.3.0 does not.
+const PROBE_CAPABILITY: &str = "keeps probed connections";
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const BLOCKED_THREAD_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -90,7 +92,7 @@ impl Restarter {
         if let Some(version) = arguments.check_restart {
             ensure!(version == FORMAT_VERSION, "cannot read a restart's state of format {version}");
             host.map(|host| check_feature_level(host, &credentials.get_identity())).transpose()?;
-            println!("{}", fixed_settings.join("\n"));
+            println!("{}\n{PROBE_CAPABILITY}", fixed_settings.join("\n"));
             std::process::exit(0);
         }
         let predecessor = Inheritance::take()?.map(|inheritance| {
@@ -222,7 +224,8 @@ impl Checks {
         }
         (self.check_identity)()
             .context("the restart would lose the connections; use `systemctl restart`")?;
-        self.check_binary(&binary)
+        let keeps_probes = self
+            .check_binary(&binary)
             .with_context(|| format!("{} cannot continue this process", binary.display()))?;
         if !is_forced {
             self.check_stop()?;
@@ -231,7 +234,7 @@ impl Checks {
         // The next process binds this module's own socket again.
         listeners.retain(|listener| !listeners::is_abstract(listener));
         tracing::info!(binary = %binary.display(), "restarting");
-        suspend_host(gateway, shards, || !has_blocked_thread())?;
+        suspend_host(gateway, shards, keeps_probes, || !has_blocked_thread())?;
         Ok(Some((binary, listeners)))
     }
 
@@ -241,7 +244,8 @@ impl Checks {
             || fs::read(&self.config_path).ok() != self.config_bytes
     }
 
-    fn check_binary(&self, binary: &Path) -> anyhow::Result<()> {
+    /// Returns whether `binary` has [`PROBE_CAPABILITY`].
+    fn check_binary(&self, binary: &Path) -> anyhow::Result<bool> {
         let mut command = build_command(binary);
         command.arg(format!("--check-restart={FORMAT_VERSION}")).env_remove("NOTIFY_SOCKET");
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
@@ -264,7 +268,7 @@ impl Checks {
                 "it would not keep `{expected}`; such a change needs `systemctl restart`"
             );
         }
-        Ok(())
+        Ok(actual.lines().any(|line| line == PROBE_CAPABILITY))
     }
 
     fn check_stop(&self) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 Found by an independent model-run test of the clients, on libvirt 9.0 and 11.3. libvirt mirrored each qvol disk onto itself through the declared destination.
 That write fenced the running source, and put back data that the mirror had read earlier.
 
-The printed disk is now `<shareable/>`, which libvirt does not copy. Guests with older XML need more, and the `migrate` hook gets no flags. But libvirt calls the hook `started`
+libvirt does not copy a `<shareable/>` disk, but that is [no safe default](storage-migration-skips-other-volume.md). The hook must refuse the others, and the `migrate` hook gets no flags. But libvirt calls the hook `started`
 before the source sends anything, and its status file then has the job's flags. So the hook refuses there, and only if storage is copied.
 Refusing every domain with a local disk would have blocked those on shared file systems, and missed those without one.
 

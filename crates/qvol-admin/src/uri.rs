@@ -246,7 +246,7 @@ impl GuestDisk {
 
     /// Returns a `<disk>` element. libvirt before 9.2 rejects one that `has_reconnect`.
     ///
-    /// Without `<shareable/>`, `virsh migrate --copy-storage-all` would mirror the volume onto itself.
+    /// It is not `<shareable/>`, which `virsh migrate --copy-storage-all` skips even if the destination differs.
     pub fn format_libvirt_xml(&self, target_device: &str, has_reconnect: bool) -> String {
         let host = match &self.endpoint {
             Endpoint::Unix { path } => format!("transport='unix' socket='{}'", escape_xml(path)),
@@ -274,7 +274,6 @@ impl GuestDisk {
   <blockio logical_block_size='512' physical_block_size='{BLOCK_SIZE}'/>
   <serial>{serial}</serial>
   <target dev='{target_device}' {bus}/>
-  <shareable/>
 </disk>"
         )
     }

@@ -209,11 +209,9 @@ fn hook_declares_running_disks_and_cancels_only_its_own_destination() {
         |call, suffix| run_command(&mut build_hook_command(&cluster, call, &build_xml(suffix)));
     for suffix in ["+1", "+2"] {
         let mut xml = run_hook(["migrate", "begin"], "");
-        // Each of the two writable disks has a new alias.
-        for _ in 0..2 {
-            let start = xml.find("<alias name='ua-qvol-").unwrap();
-            xml.replace_range(start..start + xml[start..].find("/>").unwrap() + 2, "");
-        }
+        // Only the declared disk has a new alias.
+        let start = xml.find("<alias name='ua-qvol-").unwrap();
+        xml.replace_range(start..start + xml[start..].find("/>").unwrap() + 2, "");
         assert_eq!(xml, build_xml(suffix));
     }
     for (suffix, is_cancelled) in [("+1", false), ("+2", true)] {
@@ -226,5 +224,24 @@ fn hook_declares_running_disks_and_cancels_only_its_own_destination() {
     for (call, xml) in [(["migrate", "begin"], other_xml), (["start", "begin"], &build_xml(""))] {
         let mut hook = build_hook_command(&cluster, call, xml);
         assert_eq!(run_command(hook.env("QVOL_CONFIG", "/nonexistent")), "");
+    }
+}
+
+#[test]
+fn hook_declares_no_reader_of_a_read_only_socket() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    let [root, ..] = create_disks(&cluster);
+    let _guest = start_guest(&cluster, "root", &root);
+    let frontends = [("writable", &[][..]), ("read-only", &["--read-only"])]
+        .map(|(name, options)| cluster.start_attach(name, options));
+    for (frontend, is_declared) in frontends.iter().zip([true, false]) {
+        let xml = format!(
+            "<domain><devices><disk><source protocol='nbd' name='{root}'>\
+             <host transport='unix' socket='{}'/></source><readonly/></disk></devices></domain>",
+            frontend.socket.display()
+        );
+        let output = run_command(&mut build_hook_command(&cluster, ["migrate", "begin"], &xml));
+        let expected_export = format!("{root}{}", if is_declared { "+1" } else { "" });
+        assert_eq!(output.trim_end(), xml.replace(&root, &expected_export));
     }
 }

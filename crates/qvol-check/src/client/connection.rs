@@ -156,7 +156,7 @@ impl<T> Connection<T> {
 
     fn advance_handshake(&mut self, emit: &mut impl FnMut(Event<T>)) -> Result<()> {
         if self.phase == Phase::Options {
-            if let Some(size) = wire::parse_option_replies(&self.input)? {
+            if let Some(wire::ExportInfo { size, .. }) = wire::parse_option_replies(&self.input)? {
                 self.input.clear();
                 (self.phase, self.failure_count) = (Phase::Transmission, 0);
                 emit(Event::Connected { size });
@@ -164,8 +164,11 @@ impl<T> Connection<T> {
         } else if let Some(socket) = &self.socket
             && self.input.len() >= GREETING_BYTES
         {
-            let answer =
-                wire::answer_greeting(&self.input, self.uri.get_export_name(self.reconnect))?;
+            let answer = wire::answer_greeting(
+                &self.input,
+                wire::OPTION_GO,
+                self.uri.get_export_name(self.reconnect),
+            )?;
             let count = rustix::net::send(socket, &answer, SendFlags::NOSIGNAL)?;
             ensure!(count == answer.len(), "the socket's send buffer cannot hold the handshake");
             self.input.drain(..GREETING_BYTES);

@@ -1,6 +1,7 @@
 //! An NBD client that drives many connections from one thread.
 
 mod connection;
+mod query;
 mod wire;
 
 use std::{
@@ -15,6 +16,7 @@ use mio::{Events, Interest, Poll, Token, unix::SourceFd};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use self::{connection::Connection, wire::Command};
+pub use self::{query::query_export, wire::ExportInfo};
 use crate::NbdUri;
 
 pub const MAX_REQUEST_BYTES: u64 = 32 << 20;

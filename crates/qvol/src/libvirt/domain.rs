@@ -1,7 +1,7 @@
 //! Finds the guests' disks in a domain's XML, and replaces their export names and aliases without
 //! changing another byte.
 
-use std::ops::Range;
+use std::{ops::Range, path::PathBuf};
 
 use anyhow::ensure;
 use qvol_admin::GuestExport;
@@ -21,6 +21,7 @@ pub struct DomainDisk {
     /// The guest sees the volume's own bytes, without an image format or QEMU's encryption.
     pub is_raw: bool,
     pub is_tcp: bool,
+    pub socket_path: Option<PathBuf>,
     pub has_reconnect: bool,
     /// The disk's name in the guest, such as `vda`, and the source's `index`. Only a running domain has that.
     pub target: Option<(String, u32)>,
@@ -48,7 +49,8 @@ fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, DiskRanges)> {
         return None;
     }
     let name = source.attribute_node("name")?;
-    let transport = find_child(source, "host").and_then(|host| host.attribute("transport"));
+    let host = find_child(source, "host");
+    let transport = host.and_then(|host| host.attribute("transport"));
     let alias = find_child(disk, "alias");
     let alias_name = alias.and_then(|it| it.attribute("name")).unwrap_or_default();
     let has_generated_alias = alias_name.starts_with(ALIAS_PREFIX);
@@ -74,6 +76,7 @@ fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, DiskRanges)> {
             Some((target.attribute("dev")?.into(), source.attribute("index")?.parse().ok()?))
         }),
         is_tcp: transport != Some("unix"),
+        socket_path: host.and_then(|host| host.attribute("socket")).map(PathBuf::from),
         has_reconnect: find_child(source, "reconnect")
             .is_some_and(|it| it.attribute("delay").is_some_and(|delay| delay != "0")),
     };
@@ -110,9 +113,12 @@ impl Domain {
         }
     }
 
-    /// Gives each writable disk a random alias, unless it has the user's own.
-    pub fn renew_aliases(&mut self) {
-        let writable = self.disks.iter().filter(|(disk, _)| !disk.is_read_only);
+    /// Gives each writable disk of `exports` a random alias, unless it has the user's own.
+    pub fn renew_aliases(&mut self, exports: &[GuestExport]) {
+        let writable = self
+            .disks
+            .iter()
+            .filter(|(disk, _)| !disk.is_read_only && exports.contains(&disk.export));
         self.new_aliases = (writable.filter_map(|(_, ranges)| ranges.alias.clone()))
             .map(|range| {
                 (range, format!("<alias name='{ALIAS_PREFIX}{:016x}'/>", fastrand::u64(..)))
@@ -194,7 +200,7 @@ mod tests {
         });
         let renew_aliases = |xml: &str| {
             let mut domain = Domain::parse(xml.to_owned()).unwrap();
-            domain.renew_aliases();
+            domain.renew_aliases(&["a:0000000000000001@vm".parse().unwrap()]);
             domain.format_xml()
         };
         let first =

@@ -1,15 +1,19 @@
 //! `qvol libvirt-hook`. libvirtd waits for it, so it never calls libvirt.
 
-use std::io;
+use std::{io, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use qvol_admin::Client;
+use qvol_admin::{Client, GuestExport};
+use qvol_check::client::query_export;
 
 use super::{
     daemon_files,
     domain::{Domain, DomainDisk},
 };
 use crate::{commands::print_text, config::Config, credentials::connect_client};
+
+/// Outlasts a takeover.
+const SOCKET_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The arguments that libvirtd passes. It writes the domain's XML to standard input.
 #[derive(clap::Args)]
@@ -48,11 +52,7 @@ impl HookArgs {
             match operation {
                 Operation::Migrate => true,
                 Operation::Prepare => may_be_destination,
-                Operation::Started => {
-                    may_be_destination
-                        && !disk.is_read_only
-                        && !(disk.is_shareable && disk.has_generated_alias)
-                }
+                Operation::Started => !disk.is_read_only,
                 // A node sees the exit of a destination on its Unix socket, but not of one over TCP.
                 Operation::Release => may_be_destination && disk.is_tcp,
             }
@@ -61,31 +61,42 @@ impl HookArgs {
             let defined = daemon_files::list_recently_defined_exports(&self.domain)?;
             disks.retain(|disk| defined.contains(&disk.export));
         }
-        if disks.is_empty() {
+        if disks.is_empty()
+            || (matches!(operation, Operation::Started)
+                && !daemon_files::is_receiving_storage(&self.domain)?)
+        {
             return Ok(());
         }
         let connect = || connect_client(&load_config()?);
         match operation {
             Operation::Migrate => declare_migrations(&connect()?, domain, &disks),
             Operation::Prepare => check_cold_start(&connect()?, &disks),
-            Operation::Started => check_storage_copy(&self.domain, &disks[0]),
+            Operation::Started => {
+                let client = connect()?;
+                disks.iter().try_for_each(|disk| check_storage_copy(&client, disk))
+            }
             Operation::Release => cancel_migrations(&connect()?, &disks),
         }
     }
+}
+
+/// Whether `export` is the name of a declared migration's destination.
+fn is_declared(client: &Client, export: &GuestExport) -> anyhow::Result<bool> {
+    let state = client.get_version(&export.to_selector())?;
+    ensure!(
+        state.version.is_some(),
+        "cannot tell whether a guest uses {}, which has no majority",
+        export.volume_name
+    );
+    Ok(state.successor == Some(export.guest.to_string()))
 }
 
 /// An offline migration calls the hook as a live one does, so its copy has the destination's names. Only
 /// that copy has them in its persistent definition while the migration is still declared.
 fn check_cold_start(client: &Client, disks: &[DomainDisk]) -> anyhow::Result<()> {
     for DomainDisk { export, .. } in disks {
-        let state = client.get_version(&export.to_selector())?;
         ensure!(
-            state.version.is_some(),
-            "cannot tell whether a guest uses {}, which has no majority",
-            export.volume_name
-        );
-        ensure!(
-            state.successor != Some(export.guest.to_string()),
+            !is_declared(client, export)?,
             "{} is in use by the guest of which this domain is an offline copy; stop that one first",
             export.volume_name
         );
@@ -93,15 +104,25 @@ fn check_cold_start(client: &Client, disks: &[DomainDisk]) -> anyhow::Result<()>
     Ok(())
 }
 
-/// libvirt would mirror `disk` onto itself through the destination, whose first write fences the running
-/// source and restores old data. It does not record which disks `--migrate-disks` has selected.
-fn check_storage_copy(domain: &str, disk: &DomainDisk) -> anyhow::Result<()> {
+/// libvirt must skip a declared `disk`, which is the source's own: the copy's first write would fence the
+/// running source, and restore old data. It must copy any other, which `--xml` has put in the source's place.
+/// It skips a shareable disk unless `--migrate-disks` names it, and does not record what that has named.
+fn check_storage_copy(client: &Client, disk: &DomainDisk) -> anyhow::Result<()> {
+    if !is_declared(client, &disk.export)? {
+        ensure!(
+            !disk.is_shareable,
+            "cannot move the guest to {}: libvirt would skip that disk, and leave it without the guest's \
+             data. Remove its <shareable/>, and restart the guest",
+            disk.export.volume_name
+        );
+        return Ok(());
+    }
     let remedy = match disk.is_shareable {
         false => "Add <shareable/> to each qvol disk",
         true => "Give each qvol disk a <serial> and no <alias>",
     };
     ensure!(
-        !daemon_files::is_receiving_storage(domain)?,
+        disk.is_shareable && disk.has_generated_alias,
         "cannot migrate with --copy-storage-all or --copy-storage-inc: libvirt could copy {} onto \
          itself. {remedy}, and restart the guest",
         disk.export.volume_name
@@ -115,16 +136,22 @@ fn declare_migrations(
     mut domain: Domain,
     disks: &[DomainDisk],
 ) -> anyhow::Result<()> {
-    for DomainDisk { export, is_read_only, is_tcp, has_reconnect, .. } in disks {
+    let mut declared = Vec::new();
+    for disk @ DomainDisk { export, is_read_only, is_tcp, has_reconnect, .. } in disks {
         let selector = export.to_selector();
         // Guests share a volume until it has a guest ID, which a declaration would give it.
-        if *is_read_only && client.get_version(&selector)?.guest_id != Some(export.guest.id.clone())
+        if *is_read_only
+            && (client.get_version(&selector)?.guest_id != Some(export.guest.id.clone())
+                || !may_hold_role(disk))
         {
             continue;
         }
         let destination = client.declare_migration(export)?;
+        if destination == *export {
+            continue;
+        }
         // A node closes a TCP destination's connection at its first write, which could be a late one.
-        if destination != *export && *is_tcp && !(*has_reconnect || *is_read_only) {
+        if *is_tcp && !(*has_reconnect || *is_read_only) {
             client.cancel_migration(&selector, Some(&destination.guest))?;
             bail!(
                 "cannot migrate {}: its TCP disk has no <reconnect delay>, so the guest would pause \
@@ -134,11 +161,25 @@ fn declare_migrations(
             );
         }
         domain.rename_export(export, &destination);
+        declared.push(destination);
     }
     // libvirt copies even a shareable disk if `--migrate-disks` names it. The source addresses the copy
     // by its own alias of the disk, so a different one here fails the migration before the first write.
-    domain.renew_aliases();
+    domain.renew_aliases(&declared);
     print_text(domain.format_xml())
+}
+
+/// The client of a `--read-only` socket has the writer's export name, but is another guest. Its declaration
+/// would fence the writer's own destination. An undeclared destination is at worst refused.
+fn may_hold_role(disk: &DomainDisk) -> bool {
+    let Some(path) = &disk.socket_path else { return true };
+    match query_export(path, &disk.export.to_selector().to_string(), SOCKET_QUERY_TIMEOUT) {
+        Ok(info) => !info.is_read_only,
+        Err(error) => {
+            eprintln!("not declaring {}: cannot query {}: {error:#}", disk.export, path.display());
+            false
+        }
+    }
 }
 
 /// The domain's QEMU has exited. Tries every disk, and returns the first error.

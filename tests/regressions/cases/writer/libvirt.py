@@ -69,6 +69,11 @@ class Site:
         check_file_system(self.cluster.get_uri("node3"))
 
 
+def mark_shareable(xml):
+    """Marks each qvol disk."""
+    return re.sub(r"(</serial>)", r"\1<shareable/>", xml)
+
+
 def format_migration(destination, options=MOVE, name="vm"):
     return f"migrate {options} {name} {destination.uri} tcp://127.0.0.1"
 
@@ -214,12 +219,12 @@ def storage_copy(version):
       <source file='/root/scratch'/><target dev='vdd'/></disk>"""
     xml = site.domain_path.read_text().replace("</devices>", f"{disk}</devices>")
     command = format_migration(second, "--live --copy-storage-all")
-    site.domain_path.write_text(xml.replace("<shareable/>", ""))
+    site.domain_path.write_text(xml)
     first.run_virsh(f"create {site.domain_path}")
     first.check_virsh_fails(command, "Add <shareable/>")
     first.wait_for_progress()
     first.shut_down_guest()
-    site.domain_path.write_text(xml)
+    site.domain_path.write_text(mark_shareable(xml))
     first.run_virsh(f"create {site.domain_path}")
     first.wait_for_progress()
     first.run_virsh(command)

@@ -1,6 +1,9 @@
 """libvirt never puts old data on a volume, and no `virsh migrate` fences a running guest."""
 
-from cases.writer.libvirt import SUITES, Site, format_migration
+import re
+
+from cases.writer.libvirt import SUITES, Site, format_migration, mark_shareable
+from harness.libvirt import check_file_system
 from harness.processes import create_directory
 from harness.verdicts import check_promise, register_case
 
@@ -9,6 +12,9 @@ from harness.verdicts import check_promise, register_case
 def option_names_qvol_disk(version):
     """libvirt tries to copy a disk that `--migrate-disks` names, even if it is shareable."""
     site = Site(version)
+    site.domain_path.write_text(mark_shareable(site.domain_path.read_text()))
+    site.hosts[0].run_virsh("undefine vm")
+    site.hosts[0].run_virsh(f"define {site.domain_path}")
     source, destination = site.start_guest()
     # In the second round, the source has an alias from the hook.
     for _ in range(2):
@@ -23,6 +29,36 @@ def option_names_qvol_disk(version):
         source.run_virsh(format_migration(destination))
         source, destination = destination, source
     site.verify_disk(source)
+
+
+@register_case(timeout=420, core_count=2)
+def destination_has_another_volume():
+    """libvirt copies the printed disk. It would skip a shareable one, so the hook refuses that."""
+    site = Site("11.3")
+    source, destination = site.hosts
+    site.cluster.run_cli("dev store restore")
+    site.cluster.retry_cli("volume create copy --size 64MiB")
+    export = site.cluster.read_json("volume uri copy")["guest_export"]
+    # Only the root disk stays.
+    xml = re.sub(r"(?s)</disk>.*</disk>", "</disk>", site.domain_path.read_text())
+    path = create_directory() / "destination.xml"
+    command = format_migration(destination, f"--live --copy-storage-all --xml {path}")
+
+    def start_source(xml):
+        site.domain_path.write_text(xml)
+        source.run_virsh(f"create {site.domain_path}")
+        source.wait_for_progress()
+        running_xml = source.run_virsh("dumpxml vm --migratable")
+        path.write_text(running_xml.replace(source.list_exports()[0], export))
+
+    start_source(mark_shareable(xml))
+    source.check_virsh_fails(command, "Remove its <shareable/>")
+    source.shut_down_guest()
+    start_source(xml)
+    source.run_virsh(command)
+    destination.wait_for_progress()
+    destination.shut_down_guest()
+    check_file_system(site.cluster.get_uri("node3", "copy"))
 
 
 @register_case(timeout=300, core_count=2)

@@ -45,6 +45,7 @@ struct HeldLock {
     node_guard: Option<Arc<NodeGuard>>,
     reserved_bytes: watch::Sender<u128>,
     own_reserved_bytes: u128,
+    has_store_failed: bool,
 }
 
 impl Drop for HeldLock {
@@ -58,6 +59,11 @@ impl Drop for HeldLock {
 pub struct QuotaPermit(Option<HeldLock>);
 
 impl QuotaPermit {
+    /// Whether the request runs under the node's lock alone.
+    pub fn has_store_failed(&self) -> bool {
+        self.0.as_ref().is_some_and(|lock| lock.has_store_failed)
+    }
+
     /// Returns the bytes of the other creates that run on this node.
     pub fn get_reserved_bytes(&self) -> u128 {
         self.0.as_ref().map_or(0, |lock| *lock.reserved_bytes.borrow())
@@ -102,12 +108,9 @@ impl QuotaLocks {
             .entry(tenant)
             .or_default()
             .clone();
-        let lock = StoreLock {
-            catalog: catalog.clone(),
-            tenant,
-            holder: fastrand::u64(..),
-            requested_at: Instant::now(),
-        };
+        let requested_at = Instant::now();
+        let lock =
+            StoreLock { catalog: catalog.clone(), tenant, holder: fastrand::u64(..), requested_at };
         let acquire = async {
             let node_guard = mutex.lock_owned().await;
             let (acquired_sender, acquired_receiver) = oneshot::channel();
@@ -117,6 +120,7 @@ impl QuotaLocks {
             let node_guard = acquired_receiver.await.ok()?;
             Some(QuotaPermit(Some(HeldLock {
                 _release_store_lock: release_sender,
+                has_store_failed: **node_guard >= Some(requested_at),
                 node_guard: Some(node_guard),
                 reserved_bytes,
                 own_reserved_bytes: 0,

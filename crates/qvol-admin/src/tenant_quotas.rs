@@ -31,10 +31,17 @@ pub fn list_counted_snapshots(volume: &VolumeReport) -> impl Iterator<Item = &Sn
 
 impl Service {
     /// Includes the creates and resizes that wait in the store, and its sizes of the volumes whose hosts
-    /// are all silent, if it answers.
-    pub async fn read_provisioning(&self, tenant: TenantId) -> ApiResult<Provisioning> {
+    /// are all silent, if it answers. After `has_store_failed`, it is not asked again.
+    pub async fn read_provisioning(
+        &self,
+        tenant: TenantId,
+        has_store_failed: bool,
+    ) -> ApiResult<Provisioning> {
+        let query_store = async |operation| {
+            if has_store_failed { None } else { self.query_store(operation).await }
+        };
         // The intents first, so that one which finishes meanwhile is in the survey.
-        let intents = match self.query_store(Operation::ListIntents).await {
+        let intents = match query_store(Operation::ListIntents).await {
             Some(OperationReply::Intents(intents)) => intents,
             _ => Vec::new(),
         };
@@ -52,7 +59,7 @@ impl Service {
             *sizes.entry(volume.report.name).or_default() += volume.report.size_bytes;
         }
         for (name, id) in silent_volumes {
-            match self.query_store(Operation::GetRecord(name.clone())).await {
+            match query_store(Operation::GetRecord(name.clone())).await {
                 Some(OperationReply::Record(Some(record))) if record.volume == id => {
                     *sizes.entry(name).or_default() += record.size_bytes;
                 }
@@ -93,7 +100,7 @@ impl Service {
         loop {
             // Before the survey, so that a create which ends meanwhile counts at least once.
             let reserved_bytes = permit.get_reserved_bytes();
-            let provisioning = self.read_provisioning(tenant).await?;
+            let provisioning = self.read_provisioning(tenant, permit.has_store_failed()).await?;
             let provisioned_bytes: u64 = provisioning
                 .volume_sizes
                 .values()

@@ -149,7 +149,7 @@ async fn set_quota(
 async fn delete_tenant(State(service): Shared, Name { name }: Name) -> ApiResult<()> {
     let tenant = service.find_tenant(&name).await?;
     let check_empty = async || match service
-        .read_provisioning(tenant)
+        .read_provisioning(tenant, false)
         .await?
         .volume_sizes
         .pop_first()

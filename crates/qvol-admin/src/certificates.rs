@@ -32,6 +32,9 @@ pub struct ConnectedClient {
     /// The names of the CAs that it trusts, if its role is `host`.
     #[serde(default)]
     pub trusted_authorities: Vec<String>,
+    /// The `HOSTNAME:SOCKET` of a `qvol attach`. A node of 0.3.0 omits it.
+    #[serde(default)]
+    pub instance: Option<String>,
 }
 
 impl From<&Credentials> for CertificateReport {
@@ -48,6 +51,7 @@ impl From<&Credentials> for CertificateReport {
             volume: peer.volume,
             authority: peer.authority,
             trusted_authorities: peer.trusted_authorities,
+            instance: peer.instance,
         });
         Self {
             name: credentials.get_identity().name,

@@ -21,6 +21,8 @@ pub struct ConnectedPeer {
     pub volume: Option<String>,
     /// The names of the CAs that a frontend with a host's certificate trusts. Empty for any other peer.
     pub trusted_authorities: Vec<String>,
+    /// The `HOSTNAME:SOCKET` of a standalone frontend.
+    pub instance: Option<String>,
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +65,7 @@ impl Credentials {
             address,
             volume: volume.map(Into::into),
             trusted_authorities: Vec::new(),
+            instance: None,
         };
         Ok(PeerCertificate {
             credentials: self.clone(),
@@ -92,6 +95,10 @@ impl PeerCertificate {
 
     pub fn get_serial(&self) -> &str {
         &self.serial
+    }
+
+    pub(crate) fn record_instance(&self, instance: Option<&str>) {
+        self.credentials.peers.lock()[self.table_key].instance = instance.map(Into::into);
     }
 
     /// Ignores `names` unless the certificate is a host's.

@@ -177,6 +177,7 @@ impl Links {
             return Err(ConnectionError::Protocol("a frontend's hello names a shard"));
         }
         if let Some(certificate) = &connection.certificate {
+            certificate.record_instance(hello.instance.as_deref());
             certificate.record_trusted_authorities(&hello.trusted_authorities);
         }
         connection.stream.disable_keepalive()?;

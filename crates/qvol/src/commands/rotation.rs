@@ -4,9 +4,9 @@ use std::{cell::LazyCell, collections::BTreeSet, fs, net::IpAddr, path::PathBuf}
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
-use qvol_admin::{CertificateReport, Client, ClientRole, HostReport, HostState};
+use qvol_admin::{CertificateReport, Client, ClientReport, ClientRole, HostReport, HostState};
 use qvol_catalog::IntentKind;
-use qvol_core::{ClientId, Peer};
+use qvol_core::{ClientId, NodeId, Peer};
 use qvol_transport::credentials::{Authority, CA_CERTIFICATE_FILE, CA_KEY_FILE, Role};
 
 use super::{admin::poll_until, print_text};
@@ -156,7 +156,25 @@ impl RotationArgs {
     }
 }
 
-/// Describes the TCP clients that a volume records, and whose certificate no host has reported. After a
+/// Returns the `qvol attach` of a guest or writer, if no host has reported its certificate.
+fn find_absent_frontend<'a>(
+    client: &'a ClientReport,
+    reports: &[(String, Option<CertificateReport>)],
+) -> Option<&'a str> {
+    // A frontend that no host has heard from has only its id.
+    let frontend = (client.host.as_deref())
+        .filter(|it| it.contains(':') || it.parse::<NodeId>().is_ok_and(|id| id.is_frontend()))?;
+    let is_guest = client.id.parse::<ClientId>().is_ok_and(|id| id.is_guest());
+    let mut peers = reports.iter().flat_map(|(_, report)| report).flat_map(|it| &it.clients);
+    let is_reported = peers.any(|peer| match &peer.instance {
+        Some(instance) => instance == frontend,
+        // A host of 0.3.0 names no instance.
+        None => client.is_connected && peer.role != Role::NbdClient.as_str(),
+    });
+    ((is_guest || client.role == ClientRole::Writer) && !is_reported).then_some(frontend)
+}
+
+/// Describes the clients that a volume records, and whose certificate no host has reported. After a
 /// restart of its node, a guest stays disconnected until its next request.
 fn list_absent_clients(
     config: &Config,
@@ -170,6 +188,12 @@ fn list_absent_clients(
     for volume in connect_client(config)?.list_volumes()? {
         let name = &volume.name;
         for client in volume.clients.iter().filter(|client| client.role != ClientRole::Fenced) {
+            if let Some(frontend) = find_absent_frontend(client, reports) {
+                blockers.push(format!(
+                    "`qvol attach` {frontend} serves {name}, and is not connected: start it with a new \
+                     certificate or, if its client has ended, run `qvol volume handover {name}`"
+                ));
+            }
             let (Ok(ClientId { peer: Peer::Address(address), .. }), Some(host)) =
                 (client.id.parse(), &client.host)
             else {

@@ -115,6 +115,7 @@ async fn run_agent(
     let mut waiters = BTreeMap::<u64, oneshot::Sender<OperationResult>>::new();
     for next_token in 0.. {
         agent.set_time(start_time + start.elapsed());
+        agent.set_wall_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
         agent.poll();
         while let Some(event) = agent.pop_event() {
             // A failed send means that the receiver no longer needs the result.

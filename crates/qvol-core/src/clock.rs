@@ -27,6 +27,13 @@ impl Clock {
         (self.now, (self.start_time + self.uptime).as_secs())
     }
 
+    /// Follows a step of the wall clock, as by NTP after the start. A smaller difference is rounding.
+    pub fn set_wall_clock(&mut self, unix_time: u64) {
+        if (self.start_time + self.uptime).as_secs().abs_diff(unix_time) > 1 {
+            self.start_time = Duration::from_secs(unix_time).saturating_sub(self.uptime);
+        }
+    }
+
     /// Returns the caller's time, which includes pauses.
     pub fn get_uptime(&self) -> Duration {
         self.uptime

@@ -69,7 +69,7 @@ impl Context {
 
     pub fn build_intent(&self, action: Action) -> Intent {
         let history = Some(self.syncer.state.borrow().history);
-        let (id, unix_time) = (self.io.generate_id(), self.io.get_time().as_secs());
+        let (id, unix_time) = (self.io.generate_id(), self.io.get_unix_time());
         let is_import =
             matches!(&action, Action::Create { spec, .. } if spec.import_marker.is_some());
         let (format_version, predecessors) = (is_import.then_some(2), Vec::new());

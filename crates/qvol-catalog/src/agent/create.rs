@@ -135,7 +135,7 @@ pub(super) async fn place_volume(
         predecessors.inspect_err(|_| discard_pending_replicas(context, volume, nodes.clone()))?;
     let action = Action::Create { spec: spec.clone(), placement: Some((volume, members)) };
     // This becomes the volume's creation time. A restored intent is placed again, as a newer volume.
-    let unix_time = intent.unix_time.max(context.io.get_time().as_secs());
+    let unix_time = intent.unix_time.max(context.io.get_unix_time());
     let placed = Intent { action, unix_time, predecessors, ..intent.clone() };
     let mut backoff = Backoff::default();
     let mut may_have_landed = false;

@@ -95,6 +95,8 @@ impl<K: Ord + Copy, T> Waiters<K, T> {
 
 pub(super) struct Io {
     pub now: std::cell::Cell<Duration>,
+    /// The wall clock's seconds minus those of `now`, which follows no step.
+    pub clock_step_seconds: std::cell::Cell<i64>,
     pub rng: RefCell<fastrand::Rng>,
     pub health: RefCell<StoreHealth>,
     /// Once it is set, every store request fails with this cause.
@@ -112,6 +114,7 @@ impl Io {
         let health = StoreHealth { since_unix_time: now.as_secs(), ..StoreHealth::default() };
         Self {
             now: now.into(),
+            clock_step_seconds: 0.into(),
             rng: fastrand::Rng::with_seed(seed).into(),
             health: health.into(),
             store_refusal: OnceCell::new(),
@@ -133,6 +136,10 @@ impl Io {
 
     pub fn get_time(&self) -> Duration {
         self.now.get()
+    }
+
+    pub fn get_unix_time(&self) -> u64 {
+        self.get_time().as_secs().saturating_add_signed(self.clock_step_seconds.get())
     }
 
     pub fn generate_id(&self) -> u64 {

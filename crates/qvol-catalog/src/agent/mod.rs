@@ -71,6 +71,12 @@ impl Agent {
         self.context.io.now.set(now);
     }
 
+    /// Dates the following intents and volumes. No timer depends on it.
+    pub fn set_wall_clock(&mut self, unix_time: u64) {
+        let io = &self.context.io;
+        io.clock_step_seconds.set(unix_time.wrapping_sub(io.get_time().as_secs()).cast_signed());
+    }
+
     pub fn get_deadline(&self) -> Duration {
         let io = &self.context.io;
         io.timers.get_first_key().map_or(io.get_time(), |(deadline, _)| deadline)

@@ -113,7 +113,7 @@ impl Gateway {
             is_replacement_suspended: context.is_replacement_suspended(),
             incidents: self.list_incidents(),
             path_faults: self.context.path_faults.to_vec(),
-            unix_time: context.unix_time.wrapping_add_signed(self.clock_step_seconds),
+            unix_time: context.unix_time,
             certificate_expiries: self.certificate_expiries.clone(),
             relayed_nodes: Some(self.relayed_nodes.clone()),
             vm_names: self.vm_names.clone(),

@@ -170,7 +170,6 @@ pub struct Gateway {
     instance: String,
     frontend_statuses: frontend_statuses::FrontendStatuses,
     /// The seconds by which the wall clock has been set forward since the start.
-    clock_step_seconds: i64,
     clock: Clock,
 }
 
@@ -225,7 +224,6 @@ impl Gateway {
             relayed_nodes: Vec::new(),
             instance: String::new(),
             frontend_statuses: Default::default(),
-            clock_step_seconds: 0,
             clock: Clock::new(start_time),
         }
     }
@@ -521,9 +519,9 @@ impl Gateway {
         self.instance = instance;
     }
 
-    /// Only sets what the status reports.
+    /// Dates the following snapshots, events and statuses. No timer depends on it.
     pub fn set_wall_clock(&mut self, unix_time: u64) {
-        self.clock_step_seconds = unix_time.wrapping_sub(self.context.unix_time).cast_signed();
+        self.clock.set_wall_clock(unix_time);
     }
 
     /// Replaces [`GatewayOptions::slots`], when a shard has been started or stopped.

@@ -62,10 +62,10 @@ impl Gateway {
             let reported = watch.rival.take();
             let known = catalog.list_locations(&config.name).chain(&reported);
             let newer = known.filter(|it| it.created_unix_time > config.created_unix_time);
-            // Volumes of earlier releases have no creation time.
-            let owner = config.name_owner.iter();
-            let owner = owner.filter(|it| it.created_unix_time >= config.created_unix_time);
-            if let Some(rival) = newer.chain(owner).find(|it| it.volume != config.volume) {
+            // A clock can be wrong, and the store's owner can be a guess. So either suffices.
+            if let Some(rival) =
+                newer.chain(&config.name_owner).find(|it| it.volume != config.volume)
+            {
                 watch.is_resolving = true;
                 contested.push((connection, config.name.clone(), rival.clone()));
             }

@@ -87,7 +87,7 @@ Such disks took no turns, so old files that were zeroed in place reached all thr
 | Compare only with the last replica | If its host is dead, the first holds the turn for ever |
 | Only the last replica must wait, and each answer says whether its copy is verified | Chosen. The other two are a majority, so guests write on if the last one's disk fills |
 
-A defect can still reach two copies on such disks. A full peer cannot catch up, so it is compared as it is; otherwise the last replica and the first would wait for each other.
+A defect of the old files [stops the second replica](bugs/import-spreads-defect-on-full-disks.md). A bug in the import's own writes would still reach two copies on such disks. A full peer cannot catch up, so it is compared as it is; otherwise the last replica and the first would wait for each other.
 
 ## Evidence
 

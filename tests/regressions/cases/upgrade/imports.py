@@ -260,6 +260,7 @@ def block_files_vanish_after_the_start(variant):
     if variant == "emptied_short":
         cluster.edit_config(r"(?m)^wal_size = .*$", r'\g<0>\ncapacity = "82MiB"')
     cluster.program, backups = get_program(), {}
+    first, second, last = sort_by_import_turn(cluster)
     for name in cluster.nodes:
         paths = list(cluster.nodes[name].data_directory.glob("*.blocks-?"))
         contents = {path: path.read_bytes() for path in paths}
@@ -274,6 +275,11 @@ def block_files_vanish_after_the_start(variant):
     cluster.stop_nodes(*cluster.nodes)
     for path, content in backups.items():
         path.write_bytes(content)
+    if variant == "emptied_short":
+        cluster.start_nodes(first, second)
+        label = cluster.try_read_label(second, index=16000)
+        check_promise(label == "data", f"without {last}, a read gave {label!r}")
+        cluster.stop_nodes(first, second)
     cluster.start_nodes(*cluster.nodes)
     label = cluster.try_read_label("node1", index=16000)
     check_promise(label == "data", f"with the files back, a read gave {label!r}")

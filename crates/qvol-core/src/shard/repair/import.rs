@@ -292,7 +292,8 @@ impl Importer {
             return;
         }
         for replica in replicas.values_mut() {
-            if replica.get_import_status(disk).is_none_or(|it| it.state != ImportState::Waiting) {
+            let state = replica.get_import_status(disk).map(|it| it.state);
+            if !matches!(state, Some(ImportState::Waiting | ImportState::Blocked)) {
                 continue;
             }
             let ReplicaAddress { volume, epoch, .. } = replica.get_address();
@@ -393,7 +394,11 @@ impl Importer {
         match step {
             Step::ReadingSource { first_block } => {
                 // Its data may be intact, and may be the last copy. A repair or an overwrite replaces it.
-                if let Some(index) = runs.iter().position(BlockRun::is_unreadable) {
+                // Out of turn, the same holds for a corrupt block: the earlier replica may have the same defect.
+                let has_turn = replica.has_import_turn(context);
+                let must_wait =
+                    |run: &BlockRun| run.is_unreadable() || (run.is_corrupt() && !has_turn);
+                if let Some(index) = runs.iter().position(must_wait) {
                     next_block = runs[index].first_block;
                     runs.truncate(index);
                 }

@@ -24,11 +24,20 @@ pub const BLOCK_BYTES: usize = 4096;
 const WINDOW_BYTES: u64 = 1 << 30;
 pub const MAX_READ_BYTES: usize = 1 << 20;
 
+/// How a file stores a range of the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Encoding {
+    /// `shift` is the offset in the file, less that in the disk.
+    Plain {
+        shift: u64,
+    },
+    Compressed,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Source {
     file_index: usize,
-    /// The offset in the file, less that in the disk.
-    shift: u64,
+    encoding: Encoding,
 }
 
 pub struct Chain<'a> {
@@ -107,10 +116,10 @@ impl<'a> Chain<'a> {
         ensure!(overlay.size_bytes >= self.get_size(), "the snapshot is smaller than its base");
         let mut sum = Wrapping(checksum) - hash_size(self.get_size());
         for start in (0..overlay.size_bytes).step_by(WINDOW_BYTES as usize) {
-            for (range, shift) in list_runs(overlay, start..start + WINDOW_BYTES)? {
+            for (range, encoding) in list_runs(overlay, start..start + WINDOW_BYTES)? {
                 sum -= self.read_range(range.clone(), |_, _| Ok(()))?;
-                if let Some(shift) = shift {
-                    sum += read_run(self.tools, overlay, range, shift, &mut |_, _| Ok(()))?;
+                if let Some(encoding) = encoding {
+                    sum += read_run(self.tools, overlay, range, encoding, &mut |_, _| Ok(()))?;
                 }
             }
         }
@@ -133,8 +142,8 @@ impl<'a> Chain<'a> {
         mut on_data: impl FnMut(u64, &[u8]) -> anyhow::Result<()>,
     ) -> anyhow::Result<Wrapping<u64>> {
         let (tools, mut sum) = (self.tools, Wrapping(0));
-        self.visit_sources(range, |range, file, shift| {
-            read_run(tools, file, range, shift, &mut on_data).map(|part| sum += part)
+        self.visit_sources(range, |range, file, encoding| {
+            read_run(tools, file, range, encoding, &mut on_data).map(|part| sum += part)
         })?;
         Ok(sum)
     }
@@ -142,7 +151,7 @@ impl<'a> Chain<'a> {
     fn visit_sources(
         &mut self,
         range: Range<u64>,
-        mut visit: impl FnMut(Range<u64>, &Qcow2File, u64) -> anyhow::Result<()>,
+        mut visit: impl FnMut(Range<u64>, &Qcow2File, Encoding) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         for index in range.start / WINDOW_BYTES..range.end.div_ceil(WINDOW_BYTES) {
             if self.window_index != Some(index) {
@@ -151,7 +160,7 @@ impl<'a> Chain<'a> {
             }
             for (run, source) in self.window.overlapping(&range) {
                 let part = run.start.max(range.start)..run.end.min(range.end);
-                visit(part, &self.files[source.file_index], source.shift)?;
+                visit(part, &self.files[source.file_index], source.encoding)?;
             }
         }
         Ok(())
@@ -162,9 +171,9 @@ impl<'a> Chain<'a> {
         let mut map = RangeMap::new();
         for (file_index, file) in self.files.iter().enumerate().rev() {
             map.remove(file.size_bytes..u64::MAX);
-            for (range, shift) in list_runs(file, window.clone())? {
-                match shift {
-                    Some(shift) => map.insert(range, Source { file_index, shift }),
+            for (range, encoding) in list_runs(file, window.clone())? {
+                match encoding {
+                    Some(encoding) => map.insert(range, Source { file_index, encoding }),
                     None => map.remove(range),
                 }
             }
@@ -181,23 +190,27 @@ fn describe_conversion(file: &Qcow2File) -> String {
     )
 }
 
-/// Returns the ranges that `file` holds, each with its [`Source::shift`], or with none for zeroes.
+/// Returns the ranges that `file` holds, each with its encoding, or with none for zeroes.
 fn list_runs(
     file: &Qcow2File,
     window: Range<u64>,
-) -> anyhow::Result<Vec<(Range<u64>, Option<u64>)>> {
+) -> anyhow::Result<Vec<(Range<u64>, Option<Encoding>)>> {
     let mut runs: Vec<(Range<u64>, _)> = Vec::new();
     file.visit_extents(window, |range, content| {
-        let shift = match content {
+        let encoding = match content {
             Content::Zero => None,
-            Content::Data { file_offset } => Some(file_offset.wrapping_sub(range.start)),
-            Content::Compressed { .. } => bail!(describe_conversion(file)),
+            Content::Data { file_offset } => {
+                Some(Encoding::Plain { shift: file_offset.wrapping_sub(range.start) })
+            }
+            Content::Compressed { .. } => Some(Encoding::Compressed),
         };
         match runs.last_mut() {
-            Some((last, last_shift)) if (last.end, *last_shift) == (range.start, shift) => {
+            Some((last, last_encoding))
+                if (last.end, *last_encoding) == (range.start, encoding) =>
+            {
                 last.end = range.end;
             }
-            _ => runs.push((range, shift)),
+            _ => runs.push((range, encoding)),
         }
         Ok(())
     })?;
@@ -209,7 +222,7 @@ fn read_run(
     tools: &Tools,
     file: &Qcow2File,
     range: Range<u64>,
-    shift: u64,
+    encoding: Encoding,
     on_data: &mut impl FnMut(u64, &[u8]) -> anyhow::Result<()>,
 ) -> anyhow::Result<Wrapping<u64>> {
     let (mut sum, mut buffer) = (Wrapping(0), Vec::new());
@@ -217,7 +230,10 @@ fn read_run(
         tools.check_interruption()?;
         let length = (range.end - offset).min(MAX_READ_BYTES as u64) as usize;
         buffer.resize(length, 0);
-        file.read_data(&mut buffer, offset.wrapping_add(shift))?;
+        match encoding {
+            Encoding::Plain { shift } => file.read_data(&mut buffer, offset.wrapping_add(shift))?,
+            Encoding::Compressed => file.read_compressed(&mut buffer, offset)?,
+        }
         sum += hash_blocks(offset, &buffer);
         let blocks = Vec::from_iter(buffer.chunks(BLOCK_BYTES).map(is_zero));
         let mut start = 0;

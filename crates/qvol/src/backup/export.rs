@@ -17,7 +17,7 @@ use tempfile::NamedTempFile;
 use super::{
     chain::{Chain, MAX_FILE_COUNT},
     image::check_tables,
-    labels::{Labels, PARTIAL_SUFFIX, is_partial_path},
+    labels::{Labels, PARTIAL_SUFFIX, hash_file_name, is_partial_path},
     qcow2::Qcow2File,
     snapshot_checksum::compute_snapshot_checksum,
     tools::Tools,
@@ -63,7 +63,7 @@ impl Export<'_> {
             snapshot: (!is_incomplete).then_some(id),
             incomplete_snapshot: is_incomplete.then_some(id),
             base: self.base.map(|base| base.id),
-            checksum: None,
+            ..Labels::default()
         };
         let refuse = |error| match tools.check_interruption() {
             Ok(()) => ApiError::refused(format!("{error:#}")).into(),
@@ -121,7 +121,8 @@ impl Export<'_> {
                 || self.compute_checksum(&tools, self.snapshot, ProgressBar::hidden());
             (tools.run_concurrently(convert_image, compute_checksum)?, None)
         };
-        let labels = Labels { checksum: Some(checksum), ..labels };
+        let name_hash = path.file_name().map(hash_file_name);
+        let labels = Labels { checksum: Some(checksum), name_hash, ..labels };
         for name in labels.list_bitmap_names() {
             let options = ["bitmap", "-fqcow2", "--add", "-g1G", "--disable", partial_path, &name];
             tools.run_command(Command::new("qemu-img").args(options), |_| {})?;
@@ -140,24 +141,32 @@ impl Export<'_> {
         path: &Path,
         labels: Labels,
     ) -> anyhow::Result<()> {
-        let is_expected = |actual| Labels { checksum: None, ..actual } == labels;
+        let is_expected = |actual| Labels { checksum: None, name_hash: None, ..actual } == labels;
         let file = open_export(&path.canonicalize()?, is_expected);
         let file = file.context("the file exists, and is not this export")?;
         let result = self.verify_export(tools, file, self.snapshot);
         result.map(drop).context("the file exists, and cannot be restored; delete or rename it")
     }
 
-    /// Returns the one intact export of `base` in `directory`.
+    /// Returns the intact export of `base` in `directory` that has its original name, or else the only one.
     fn find_export<'a>(
         &self,
         tools: &'a Tools,
         directory: &Path,
         base: &SnapshotReport,
     ) -> anyhow::Result<VerifiedExport<'a>> {
-        let (mut found, mut last_error) = (None::<VerifiedExport>, None);
+        let is_base = |labels: Labels| labels.snapshot == Some(base.id);
+        let mut candidates = Vec::new();
         for entry in fs::read_dir(directory)? {
-            let is_base = |labels: Labels| labels.snapshot == Some(base.id);
-            let Some(file) = open_export(&entry?.path(), is_base) else { continue };
+            let path = entry?.path();
+            let Some(file) = open_export(&path, is_base) else { continue };
+            let name_hash = Labels::parse(&file)?.and_then(|labels| labels.name_hash);
+            candidates.push((name_hash != path.file_name().map(hash_file_name), path));
+        }
+        candidates.sort();
+        let (mut found, mut last_error) = (None::<VerifiedExport>, None);
+        for (is_renamed, path) in candidates {
+            let Some(file) = open_export(&path, is_base) else { continue };
             match (self.verify_export(tools, file, base), &found) {
                 (Ok(export), None) => found = Some(export),
                 // Either could be a temporary copy.
@@ -168,6 +177,9 @@ impl Export<'_> {
                     base.name
                 ),
                 (Err(error), _) => last_error = Some(error),
+            }
+            if found.is_some() && !is_renamed {
+                break;
             }
         }
         let Some(export) = found else {

@@ -259,7 +259,7 @@ impl Image {
         let file = Qcow2File::open(&self.path)?.with_context(|| describe_damage(&self.path))?;
         let (file_bytes, mut last_clusters) = (get_file_size(&self.path)?, Vec::new());
         file.visit_extents(0..file.size_bytes, |range, content| {
-            if let Content::Compressed { file_end } = content
+            if let Content::Compressed { file_end, .. } = content
                 && file_end > file_bytes
             {
                 let is_in_last_sector = file_end - file_bytes < SECTOR_BYTES;

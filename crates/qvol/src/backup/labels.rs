@@ -1,9 +1,10 @@
 //! What an export records about itself, in the names of empty qcow2 bitmaps.
 
-use std::path::Path;
+use std::{ffi::OsStr, path::Path};
 
 use anyhow::Context;
 use qvol_core::SnapshotId;
+use twox_hash::XxHash3_64;
 
 use super::qcow2::Qcow2File;
 
@@ -12,6 +13,10 @@ pub const PARTIAL_SUFFIX: &str = ".qvol-partial";
 
 pub fn is_partial_path(path: &Path) -> bool {
     path.as_os_str().as_encoded_bytes().ends_with(PARTIAL_SUFFIX.as_bytes())
+}
+
+pub fn hash_file_name(name: &OsStr) -> u64 {
+    XxHash3_64::oneshot(name.as_encoded_bytes())
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -23,6 +28,8 @@ pub struct Labels {
     pub base: Option<SnapshotId>,
     /// Of the whole disk, with the backing files' data. The first format of exports has none.
     pub checksum: Option<u64>,
+    /// The [`hash_file_name`] of the file as it was written, which tells it from its links and copies.
+    pub name_hash: Option<u64>,
 }
 
 impl Labels {
@@ -46,6 +53,7 @@ impl Labels {
             ("incomplete", id) => self.incomplete_snapshot = Some(id.parse().ok()?),
             ("base", id) => self.base = Some(id.parse().ok()?),
             ("checksum", sum) => self.checksum = Some(u64::from_str_radix(sum, 16).ok()?),
+            ("name", hash) => self.name_hash = Some(u64::from_str_radix(hash, 16).ok()?),
             _ => return None,
         }
         Some(())
@@ -57,6 +65,7 @@ impl Labels {
             self.incomplete_snapshot.map(|id| format!("qvol-incomplete-{id}")),
             self.base.map(|id| format!("qvol-base-{id}")),
             self.checksum.map(|sum| format!("qvol-checksum-{sum:016x}")),
+            self.name_hash.map(|hash| format!("qvol-name-{hash:016x}")),
         ];
         names.into_iter().flatten()
     }

@@ -5,17 +5,22 @@
 use std::{
     ffi::OsString,
     fs::File,
+    io::{Read, Seek, SeekFrom},
     ops::Range,
     os::unix::{ffi::OsStringExt, fs::FileExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, ensure};
+use miniz_oxide::inflate::{TINFLStatus, decompress_to_vec_with_limit};
+use ruzstd::decoding::StreamingDecoder;
 
 const MAGIC: &[u8] = b"QFI\xfb";
 const HEADER_BYTES: u64 = 104;
 const VERSION_2_HEADER_BYTES: u64 = 72;
 const DATA_FILE_FEATURE: u64 = 1 << 2;
+/// The only type of compression besides deflate.
+const ZSTD_FEATURE: u64 = 1 << 3;
 const SUBCLUSTER_FEATURE: u64 = 1 << 4;
 const BACKING_FORMAT_EXTENSION: u64 = 0xe279_2aca;
 const BITMAPS_EXTENSION: u64 = 0x2385_2875;
@@ -31,8 +36,14 @@ const MAX_STRUCTURE_BYTES: u64 = 32 << 20;
 #[derive(Clone, Copy)]
 pub enum Content {
     Zero,
-    Data { file_offset: u64 },
-    Compressed { file_end: u64 },
+    Data {
+        file_offset: u64,
+    },
+    /// The offsets are those of the whole cluster. Its data may end before `file_end`, as may the file.
+    Compressed {
+        file_offset: u64,
+        file_end: u64,
+    },
 }
 
 pub struct Qcow2File {
@@ -150,6 +161,44 @@ impl Qcow2File {
         self.file.read_exact_at(buffer, offset).with_context(|| describe_damage(&self.path))
     }
 
+    /// Reads the disk from `offset` on, where the file has only compressed clusters.
+    pub fn read_compressed(&self, buffer: &mut [u8], offset: u64) -> anyhow::Result<()> {
+        let (cluster_bytes, end) = (1 << self.cluster_bits, offset + buffer.len() as u64);
+        let clusters = offset - offset % cluster_bytes..end.next_multiple_of(cluster_bytes);
+        let (file_bytes, mut output) = ((&self.file).seek(SeekFrom::End(0))?, Vec::new());
+        self.visit_extents(clusters, |range, content| {
+            if let Content::Compressed { file_offset, file_end } = content
+                && range.start % cluster_bytes == 0
+            {
+                let length = file_end.min(file_bytes).saturating_sub(file_offset);
+                let cluster = self.decompress_cluster(&self.read_structure(file_offset, length)?);
+                output.extend(cluster.with_context(|| describe_damage(&self.path))?);
+            }
+            Ok(())
+        })?;
+        let mut data = output.get((offset % cluster_bytes) as usize..).unwrap_or_default();
+        data.read_exact(buffer).with_context(|| describe_damage(&self.path))
+    }
+
+    /// As in QEMU, the stream need not end with the cluster.
+    fn decompress_cluster(&self, input: &[u8]) -> Option<Vec<u8>> {
+        let length = 1 << self.cluster_bits;
+        let mut cluster = Vec::new();
+        if self.features & ZSTD_FEATURE != 0 {
+            StreamingDecoder::new(input)
+                .ok()?
+                .take(length as u64)
+                .read_to_end(&mut cluster)
+                .ok()?;
+        } else {
+            cluster = match decompress_to_vec_with_limit(input, length) {
+                Err(error) if error.status == TINFLStatus::HasMoreOutput => error.output,
+                result => result.ok()?,
+            };
+        }
+        (cluster.len() == length).then_some(cluster)
+    }
+
     fn read_structure(&self, offset: u64, length: u64) -> anyhow::Result<Vec<u8>> {
         ensure!(length <= MAX_STRUCTURE_BYTES, describe_damage(&self.path));
         let mut buffer = vec![0; length as usize];
@@ -198,7 +247,8 @@ impl Qcow2File {
         if descriptor & COMPRESSED_FLAG != 0 {
             let (fields, offset_bits) = (descriptor % COMPRESSED_FLAG, 70 - self.cluster_bits);
             let (offset, sector_count) = (fields % (1 << offset_bits), (fields >> offset_bits) + 1);
-            return Some(Content::Compressed { file_end: (offset / 512 + sector_count) * 512 });
+            let file_end = (offset / 512 + sector_count) * 512;
+            return Some(Content::Compressed { file_offset: offset, file_end });
         }
         let offset = descriptor & OFFSET_MASK;
         let (is_zero, has_data) = match self.has_subclusters() {

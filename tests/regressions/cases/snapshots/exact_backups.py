@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import random
 import shutil
 import tarfile
 import time
@@ -23,9 +24,9 @@ FIXTURES = Path(__file__).parents[4] / "crates/qvol/tests/fixtures"
 class Backups:
     """The volume `disk`, its full export `a.qcow2`, and the incremental `b.qcow2`."""
 
-    def __init__(self, program="QVOL"):
+    def __init__(self, program="QVOL", size=64 * KIB):
         self.cluster, self.directory = DevCluster(3), create_directory()
-        self.volume = ModelledVolume(self.cluster, 64 * KIB)
+        self.volume = ModelledVolume(self.cluster, size)
         self.names = (f"restored{index}" for index in itertools.count())
         for name, length, options in ("a", 16, ""), ("b", 8, "--from a"):
             self.volume.write_random(0, length * KIB)
@@ -116,7 +117,10 @@ def copies_and_links_of_base():
     link = backups.get_path("latest")
     link.symlink_to("b.qcow2")
     copy = shutil.copy(backups.get_path("b"), backups.get_path("scratch"))
+    # Neither file has the name under which it was written.
+    renamed = backups.get_path("b").rename(backups.get_path("renamed"))
     backups.check_export_refusal()
+    renamed.rename(backups.get_path("b"))
     # As a guest does that boots from the copy.
     run_command("qemu-io", "-c", "write -P 0xee 0 4k", copy)
     assert not backups.try_restore("b", copy)
@@ -128,6 +132,49 @@ def copies_and_links_of_base():
     link.unlink()
     link.symlink_to("c.qcow2")
     assert backups.try_restore("c", link)
+
+
+@register_case()
+def hard_links_to_base():
+    backups = Backups()
+    links = [backups.get_path(name) for name in ("0-latest", "z-latest")]
+    for link in links:
+        link.hardlink_to(backups.get_path("b"))
+    result = backups.try_export()
+    check_promise(result.returncode == 0, f"the export says: {result.text}")
+    for link in links:
+        link.unlink()
+    check_promise(backups.try_restore("c"), "the export needs a link")
+
+
+@register_case("zlib", "zstd")
+def compressed_full_export(compression):
+    """The incremental export replaces parts of the compressed clusters."""
+    backups = Backups(size=3 * MIB + 512)
+    volume, path = backups.volume, backups.get_path("full")
+    volume.write_data(0, bytes(random.Random(1).choices(range(1, 17), k=3 * MIB)))
+    for name, options in ("full", ""), ("next", "--from full"):
+        volume.create_snapshot(name)
+        command = f"snapshot export disk/{name} {backups.get_path(name)} {options}"
+        backups.cluster.run_cli(command)
+        volume.write_random(72 * KIB, 8 * KIB)
+    volume.create_snapshot("last")
+    original = path.rename(create_directory() / "original")
+    for options in (
+        "-ocluster_size=2M",
+        "-ocluster_size=128k,extended_l2=on",
+        "-ocluster_size=4k",
+    ):
+        options = f"-c -Oqcow2 -ocompression_type={compression} {options}".split()
+        run_command("qemu-img", "convert", *options, original, path)
+        is_restored = backups.try_restore("next", options="--trust-references")
+        check_promise(is_restored, f"the chain is refused after {options=}")
+    os.truncate(path, path.stat().st_size - 600)
+    assert not backups.try_restore("next", options="--trust-references")
+    run_command("qemu-img", "convert", *options, "--bitmaps", original, path)
+    command = f"snapshot export disk/last {backups.get_path('last')} --from next"
+    backups.cluster.run_cli(command)
+    assert backups.try_restore("last")
 
 
 @register_case()

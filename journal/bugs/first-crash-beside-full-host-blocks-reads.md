@@ -15,13 +15,15 @@ Its leases claim no progress, and another takeover follows after 10 s.
 
 **Cost.** If such a controller cannot reach the third host and another node can, writes wait for 10 s, not for the failure timeout.
 
-**Still open.** The volume's writes, and reads of the recovered blocks, wait for space or for the third host. Those entries may have been acknowledged, and have one reachable copy.
+**Still open,** if the [controller crashes too](crash-beside-full-member-blocks-live-controller.md). The volume's writes, and reads of the recovered blocks, wait for space or for the third host. Those entries may have been acknowledged, and have one reachable copy.
 
 | Rejected | Why |
 |---|---|
 | Serving the entries from that copy | A takeover by the two other hosts may drop them, after a read has returned them |
 | Storing only their versions on the full member | The loss of that copy would make the blocks unreadable |
 | A larger reserve | Each takeover takes up to an entry for each writer, and nothing returns it |
+| Moving the controller to the full host, so that one crash spares it or both copies | Built, and dropped. The handover itself recovers entries, so it blocked scenarios that had passed. It would first have to drain the log, and it does not help after a power loss |
+| Recording each commit on the full member first, so that a takeover may drop the rest | The decision would have one copy, or cost two more round trips. It also needs a new feature level |
 
 **Tests.** `failover_beside_full_member`, and the scenarios `full_disks::*recovered_entr*`. The expected failures are `power_loss.written_blocks`, and
-`overcommitted_disks.takeovers_beside_full_member.reads`, whose block may be one in flight.
+`overcommitted_disks.takeovers_beside_full_member.reads`, whose block may be one in flight. 011c162 fails both too, and then serves no read of any of their volumes (one run each).

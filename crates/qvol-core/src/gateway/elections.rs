@@ -135,8 +135,11 @@ impl Gateway {
         }
     }
 
-    pub(super) fn start_controller(&mut self, takeover: Takeover) {
+    pub(super) fn start_controller(&mut self, mut takeover: Takeover) {
         let volume = takeover.config.volume;
+        if let Some(predecessor) = self.controllers.remove(&volume) {
+            predecessor.abort_entries(&mut takeover);
+        }
         self.candidates.remove(&volume);
         self.active_controllers.insert(volume);
         self.controller_names.insert((compute_name_hash(&takeover.config.name), volume));

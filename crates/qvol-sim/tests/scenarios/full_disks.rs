@@ -189,6 +189,51 @@ fn a_volume_is_deleted_while_its_recovered_entry_has_no_space() {
     cluster.run_until(TIMEOUT, |world| world.list_replicas(VOLUME, C).is_empty());
 }
 
+/// B fails with a write of Y in flight, which the full C cannot store. It also lacks the acknowledged Z.
+fn check_abort(fail_host: impl Fn(&mut Cluster), is_on_majority: bool) {
+    for is_remote in [false, true] {
+        run_scenario_with(build_engine_options(), |cluster| {
+            let client =
+                if is_remote { cluster.attach_remote_writer() } else { cluster.attach_writer(A) };
+            cluster.write(client, X);
+            cluster.run_for(from_millis(1000));
+            fill_disks(cluster, &[C]);
+            let conditions =
+                DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
+            cluster.set_disk_conditions(C, conditions);
+            let old_value = cluster.write(client, Y);
+            cluster.run_for(from_millis(1000));
+            let acknowledged_value = cluster.write(client, Z);
+            match is_on_majority {
+                true => cluster.intercept(Action::Drop, &[B], ANY, match_reply!(Ack { .. })),
+                false => cluster.intercept(Action::Drop, ANY, &[B], match_request!(Append { .. })),
+            };
+            let write = cluster.start_write(client, Y);
+            cluster.check_blocked(write, from_millis(20));
+            fail_host(cluster);
+            cluster.run_for(from_millis(3000));
+            assert_eq!(cluster.read_via(D, Y), old_value);
+            assert_eq!(cluster.read_via(D, Z), acknowledged_value);
+            cluster.check_success(client, Access::Zero, get_sectors(X));
+            check_no_space(cluster, write);
+            cluster.restore_all();
+            cluster.restart(C);
+            assert_eq!(cluster.read(client, Y), old_value);
+        });
+    }
+}
+
+#[test]
+fn a_controller_aborts_the_entry_that_a_needed_member_cannot_store() {
+    check_abort(|cluster| cluster.cut_power(B), false);
+    check_abort(|cluster| cluster.crash(B), false);
+}
+
+#[test]
+fn an_aborted_entry_stays_aborted_although_a_majority_has_it() {
+    check_abort(|cluster| cluster.cut_power(B), true);
+}
+
 #[test]
 fn a_short_shortage_fails_no_write() {
     run_scenario(|cluster| {

@@ -168,11 +168,17 @@ impl Controller {
 
     /// Whether a failed candidate has left a member with a higher promise, so that the member is of
     /// no use until this node takes over again above it. The same holds for a member that is
-    /// intact and counts as lost.
+    /// intact and counts as lost, and for entries that must be aborted.
     pub fn needs_new_epoch(&self, context: &Context) -> bool {
         let mut refusals = self.get_followers().iter().filter_map(Follower::get_refused_since);
         refusals.any(|since| context.get_elapsed(since) > context.settings.failure_timeout)
             || self.get_followers().iter().any(|follower| follower.is_intact_again(context))
+            || self.replication.needs_abort(context)
+    }
+
+    /// See [`Replication::abort_entries`].
+    pub fn abort_entries(self, takeover: &mut Takeover) {
+        self.replication.abort_entries(takeover);
     }
 
     /// See [`Sessions::invite_owner_once`].

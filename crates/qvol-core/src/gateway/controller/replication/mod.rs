@@ -1,5 +1,6 @@
 //! Appends entries and configs, sends them to the members, and commits them in order.
 
+mod aborts;
 mod bottleneck;
 mod deferral;
 mod follower;
@@ -13,6 +14,7 @@ pub(super) mod tests;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use self::{
+    aborts::Aborts,
     bottleneck::{BottleneckDetector, Hold},
     deferral::Deferral,
     follower::SKIP_DURATION,
@@ -63,6 +65,7 @@ pub(super) struct Replication {
     cut: LogIndex,
     /// A recovered entry has been late, and needed a full member.
     has_waited_for_space: bool,
+    aborts: Aborts,
     deferral: Deferral,
     bottleneck: BottleneckDetector,
     /// When a quorum last had the first uncommitted entry, durable or waiting for its turn.
@@ -88,6 +91,7 @@ impl Replication {
             log: Log::new(commit_index, context.now),
             cut: commit_index + recovered.len() as u64,
             has_waited_for_space: false,
+            aborts: Aborts::default(),
             deferral: Deferral::default(),
             bottleneck: BottleneckDetector::default(),
             queued_at: Duration::ZERO,
@@ -173,6 +177,7 @@ impl Replication {
         if !self.is_serving() && self.group.is_space_short(context) {
             delay = delay.saturating_sub(FULL_MEMBER_TIMEOUT);
         }
+        let delay = delay.saturating_sub(self.get_abort_delay(context));
         let delay = delay.max(self.group.get_config_delay(context));
         self.group.get_committed_config().is_some()
             && !context.incidents.is_stopped(self.get_config().volume)
@@ -190,7 +195,11 @@ impl Replication {
     /// Gives the writer's request `number` the next index.
     pub fn append_operation(&mut self, context: &mut Context, number: u64, operation: Operation) {
         let (epoch, index) = (self.group.get_epoch(), self.log.get_last_index() + 1);
+        let has_data = operation.get_payload_bytes() > 0;
         self.push_entry(context, Entry { epoch, index, operation }, Some(number));
+        if has_data {
+            self.record_data_entry(context);
+        }
     }
 
     /// A full member's reserve is kept for the commits that no other quorum can make.
@@ -397,6 +406,7 @@ impl Replication {
         follower_index: usize,
         report: ReplicaReport,
     ) {
+        self.record_refusal(&report);
         let follower = &mut self.group.get_followers_mut()[follower_index];
         let had_hole = follower.has_hole();
         follower.report = Some(report);

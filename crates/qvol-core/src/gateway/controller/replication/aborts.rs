@@ -1,0 +1,74 @@
+//! Aborts the uncommitted entries that need a full member which cannot store them.
+//!
+//! A takeover has to recover each entry that may be committed, and so waits for that member's space. Only
+//! the entries' own controller knows that they are not. So it takes over itself, with a cut at its commit
+//! index, and the frontend repeats the writes. See `journal/bugs/crash-beside-full-member-blocks-live-controller.md`.
+
+use std::time::Duration;
+
+use super::Replication;
+use crate::{LogIndex, ReplicaReport, context::Context, gateway::candidate::Takeover};
+
+/// How much longer the controller claims progress, so that its takeover precedes any other.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Aborts {
+    /// The last entry with data that no full member was asked about. Aborting a checked one could
+    /// repeat forever, because its write would pass the check again.
+    unchecked_index: LogIndex,
+    /// The last entry when a full member last refused one.
+    refused_index: LogIndex,
+}
+
+impl Replication {
+    /// Follows the append of an entry with data.
+    pub(super) fn record_data_entry(&mut self, context: &Context) {
+        if !self.group.is_space_short(context) {
+            self.aborts.unchecked_index = self.log.get_last_index();
+        }
+    }
+
+    pub(super) fn record_refusal(&mut self, report: &ReplicaReport) {
+        if report.is_full && report.is_stalled {
+            self.aborts.refused_index = self.log.get_last_index();
+        }
+    }
+
+    fn has_unchecked_entries(&self) -> bool {
+        self.log.get_commit_index() < self.aborts.unchecked_index
+    }
+
+    fn has_refused_entries(&self) -> bool {
+        self.has_unchecked_entries() && self.log.get_commit_index() < self.aborts.refused_index
+    }
+
+    /// Whether this node should take over again, to abort the uncommitted entries.
+    pub fn needs_abort(&self, context: &Context) -> bool {
+        self.has_refused_entries()
+            && self.group.is_space_short(context)
+            && self.group.has_quorum(|follower| follower.is_reachable(context))
+    }
+
+    /// Returns how much later than usual a commit may be before the controller has no progress.
+    pub(super) fn get_abort_delay(&self, context: &Context) -> Duration {
+        let may_abort = self.has_unchecked_entries() && self.group.is_space_short(context);
+        if may_abort { ABORT_TIMEOUT } else { Duration::ZERO }
+    }
+
+    /// Ends the controller for its successor on this node, and removes the refused entries from `takeover`.
+    pub fn abort_entries(self, takeover: &mut Takeover) {
+        let (commit_index, config) = (self.log.get_commit_index(), &mut takeover.config);
+        let cut = takeover.commit_index + takeover.recovered.len() as u64;
+        // A controller of an epoch in between may have committed them.
+        if self.has_refused_entries()
+            && takeover.previous_epoch == self.group.get_epoch()
+            && (takeover.commit_index..=cut).contains(&commit_index)
+        {
+            let entry_count = self.log.get_last_index() - commit_index;
+            tracing::info!(volume = config.name, entry_count, "aborting entries that lack space");
+            config.epoch_history.start_epoch(config.version.epoch, commit_index);
+            (takeover.commit_index, takeover.recovered) = (commit_index, Vec::new());
+        }
+    }
+}

@@ -160,4 +160,5 @@ the [manual](../README.md#documentation) describes the present.
 - [Audit scenarios that can fail](audit-scenarios.md)
 - [Review against outside sources, and fuzzing](review.md)
 - [Verdicts on changed tests](changed-tests.md)
+- [Suspected losses that held](suspected-losses.md)
 - [Four tests that a review called too lenient](review-of-four-lenient-tests.md)

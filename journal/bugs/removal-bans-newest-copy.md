@@ -17,7 +17,8 @@ A later independent test stalled the store while `host remove` read the reports,
 
 **Cost.** Those commands take up to 4 s longer beside a dead host. An unrelated volume without a majority must be restored or deleted before a silent disk or host is removed.
 
-**Left.** A volume whose three hosts all die before their first report, within about 12 s of its create, is known to no one.
+**Left.** A volume whose three hosts all die before their first report, within about 12 s of its create, is known to no one: the expected failure `removals.hosts_of_a_volume_without_a_report`.
+Such a create promises to work without the store, and its node can be one of the three. Refusing whenever three hosts are silent would block the removal of a lost rack.
 
 **Tests.** `tenant_requests.quota_counts_a_volume_whose_hosts_are_down`, `removals.hosts_of_a_volume_that_only_their_reports_list`, `removals.store_stalls_while_a_removal_reads_the_reports`, `removals.disk_of_unlisted_volume_without_store`; in `qvol-admin`, `silent_disk_is_not_removed_while_any_volume_lacks_its_majority`,
 `host_that_only_the_catalog_names_may_hold_the_newest_replica` and `host_that_is_2_s_late_in_a_new_outage_prevents_a_recovery`; in `qvol-catalog`, `reconciler_that_reaches_no_host_yields_without_an_intent`.

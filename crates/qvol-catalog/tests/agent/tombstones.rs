@@ -302,6 +302,20 @@ fn restored_listing_is_removed_although_the_reconciler_restarts() {
     assert!(cluster.list_volumes().is_empty());
 }
 
+/// An expected failure. See `journal/bugs/restored-store-undoes-deletes.md`.
+#[test]
+#[should_panic(expected = "the forgotten volume stays listed")]
+fn restored_listing_is_removed_although_all_its_hosts_restart() {
+    let mut cluster = start_cluster(3);
+    cluster.store = forget_volume(&mut cluster);
+    cluster.run_for(from_secs(8));
+    assert!((0..3).all(|index| cluster.get_catalog(index).volumes.contains_key("disk")));
+    cluster.kill_hosts(0..3);
+    cluster.start_hosts(0..3);
+    cluster.run_for(2 * CONVERGENCE_TIME);
+    assert!(cluster.list_volumes().is_empty(), "the forgotten volume stays listed");
+}
+
 #[test]
 fn restored_create_intent_does_not_undo_its_cancellation() {
     let mut cluster = Cluster::new(3);

@@ -7,7 +7,7 @@ from harness.cluster import is_listening
 from harness.deployment import Deployment, read_store
 from harness.nbd_client import NbdClient
 from harness.processes import start_process
-from harness.verdicts import check_promise, register_case, require_condition
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 REFUSED = 5
 
@@ -154,6 +154,22 @@ def hosts_of_a_volume_that_only_their_reports_list():
     options = f"--id {name[-16:]} --without-majority"
     cluster.run_cli(f"volume delete {name} {options}", via=via)
     cluster.retry_cli(f"host remove {hosts[0]}", via=via)
+
+
+@register_case()
+def hosts_of_a_volume_without_a_report():
+    cluster, hosts = Deployment(4), ("node2", "node3", "node4")
+    require_condition(lambda: "surveyed" not in read_store(), 60, "the first repair")
+    cluster.etcd.kill()
+    options = f"--generate-name --size 1MiB --nodes {','.join(hosts)}"
+    name = cluster.retry_cli(f"volume create job {options}", via="node2").stdout.strip()
+    cluster.write_block("node2", export=name)
+    cluster.kill_nodes(*hosts)
+    cluster.start_etcd()
+    is_removed = wait_until(
+        lambda: cluster.try_cli("host remove node2", via="node1").returncode == 0, 20
+    )
+    check_promise(not is_removed, f"node2 was removed with a replica of {name}")
 
 
 @register_case()

@@ -30,6 +30,8 @@ pub(crate) struct Route {
     /// The last member that hears `controller`, and can relay to it.
     pub relay: Option<NodeId>,
     pub is_deleted: bool,
+    /// The nodes that have reported a controller of another epoch since the last report of the deletion.
+    serving_nodes: BTreeSet<NodeId>,
     nodes: Vec<NodeId>,
     /// The node that set `confirmed_at`.
     confirmed_by: NodeId,
@@ -53,6 +55,23 @@ impl Route {
 
     pub fn outlives_deletion(&self, deletion: &VolumeConfig) -> bool {
         self.config.as_ref().is_some_and(|known| known.outlives_deletion(deletion))
+    }
+
+    /// Forgets the deletion once a quorum serves another epoch. A restore by an earlier release
+    /// leaves that epoch below the deletion's. After outdated reports, the next query finds it again.
+    fn forget_undone_deletion(&mut self, from: NodeId, location: &Location) {
+        let config = &location.config;
+        let deleted_epoch = self.config.as_ref().map(|known| known.version.epoch);
+        if config.is_deleted {
+            self.serving_nodes.clear();
+        } else if self.is_deleted
+            && location.has_controller
+            && deleted_epoch != Some(config.version.epoch)
+            && self.serving_nodes.insert(from)
+            && config.has_quorum(|voter| self.serving_nodes.contains(&voter.node))
+        {
+            *self = Self::default();
+        }
     }
 }
 
@@ -121,6 +140,7 @@ impl Routes {
     pub fn learn(&mut self, from: NodeId, location: &Location, now: Duration) -> bool {
         let config = &location.config;
         let route = self.by_volume.entry(config.volume).or_default();
+        route.forget_undone_deletion(from, location);
         route.used_at = now;
         let mut is_news = route.config.as_ref().is_none_or(|known| known.version < config.version);
         if is_news {

@@ -241,11 +241,8 @@ impl Resolution {
     }
 
     /// Asks the hosts of a deleted volume that the catalog lists, because a restore may have undone the
-    /// deletion, and no `ForgetDeletion` reaches a standalone frontend. Returns whether an answer is pending.
+    /// deletion. Returns whether an answer is pending.
     fn recheck_deletion(&mut self, context: &mut Context) -> bool {
-        if context.directory.get_own_host().is_some() {
-            return false;
-        }
         let locations = context.directory.get_catalog().list_locations(&self.selector.name);
         let listed = locations.filter(|location| self.selector.allows_id(location.volume));
         for node in Vec::from_iter(listed.flat_map(|location| &location.nodes).copied()) {

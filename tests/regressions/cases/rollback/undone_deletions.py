@@ -54,6 +54,20 @@ def delete_with_new_member(cluster, restart_count=0):
     time.sleep(12)
 
 
+def restore_with_earlier_release():
+    """Returns the upgraded cluster, in which node4 has just started, and the export."""
+    cluster = Deployment(3, program="QVOL_011C162")
+    export = f"disk:{cluster.create_volume(size='16MiB')}"
+    back_up_members(cluster)
+    delete_with_new_member(cluster, restart_count=8)
+    restore_members(cluster)
+    declare_members_exact(cluster)
+    cluster.upgrade_nodes(*MEMBERS)
+    cluster.write_block("node1", "new")
+    cluster.start_nodes("node4")
+    return cluster, export
+
+
 def try_read_label(path, export):
     try:
         with NbdClient(path, export, 10) as client:
@@ -142,21 +156,23 @@ def missed_deletion_beside_silent_voter():
 @register_case()
 def declaration_by_earlier_release():
     """011c162 does not raise the epoch in `declare-exact`, so the tombstone's is the higher one."""
-    cluster = Deployment(3, program="QVOL_011C162")
-    cluster.create_volume(size="16MiB")
-    back_up_members(cluster)
-    delete_with_new_member(cluster, restart_count=8)
-    restore_members(cluster)
-    declare_members_exact(cluster)
-    cluster.upgrade_nodes(*MEMBERS)
-    cluster.write_block("node1", "new")
-    cluster.start_nodes("node4")
+    cluster, _ = restore_with_earlier_release()
     time.sleep(1)
     cluster.kill_nodes(*MEMBERS)
     for name in MEMBERS:
         cluster.start_nodes(name)
         time.sleep(5)
     label = cluster.try_read_label("node1", timeout=15)
+    check_promise(label == "new", f"a read gave {label=}")
+
+
+@register_case()
+def guest_on_host_with_tombstone():
+    """As above, but the members keep their epoch, and a guest on node4 names the volume's id."""
+    cluster, export = restore_with_earlier_release()
+    path = cluster.nodes["node4"].nbd_socket
+    wait_until(lambda: try_read_label(path, export) == "new", 60, interval=1)
+    label = try_read_label(path, export)
     check_promise(label == "new", f"a read gave {label=}")
 
 

@@ -9,6 +9,7 @@ If the hosts were restored one by one while the third was down, both were delete
 
 **Fix.** A voter counts only if its disk has a tombstone that is at least as new as the replica's config, and only with the other answers to the same round of questions (`CheckTombstones`).
 Status, `recover --id` and `delete --without-majority` use the same rule, so a copy that stays is listed.
+For an intact replica that the quorum had replaced before the deletion, an absent voter still counts. The first fix kept it, which failed `a_removed_replica_is_deleted_although_every_host_that_it_knows_was_wiped`.
 
 **Not a bug.** One host that is restored while the other two run still loses its replica: the volume's quorum has deleted it, and nothing tells that restore from the repair of one host.
 

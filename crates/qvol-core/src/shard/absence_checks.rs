@@ -160,9 +160,10 @@ pub(super) fn answer_tombstone_checks(
     pass: u64,
     mut checks: Vec<TombstoneCheck>,
 ) {
+    // The lowest version needs no tombstone.
     checks.retain(|it| {
         replicas.get(&it.replica).is_none()
-            && replicas.tombstones.get_version(it.volume) >= Some(it.min_version)
+            && replicas.tombstones.get_version(it.volume).unwrap_or_default() >= it.min_version
     });
     if !checks.is_empty() {
         context.send(from, Message::TombstonesFound { pass, checks });

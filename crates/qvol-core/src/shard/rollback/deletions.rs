@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::shard::{acceptor::Replica, disk::Disk};
 use crate::{
-    Endpoint, Member, ReplicaId, ReplicaStatus, Storage, VolumeConfig,
+    ConfigVersion, Endpoint, Member, ReplicaId, ReplicaStatus, Storage, VolumeConfig,
     protocol::message::TombstoneCheck,
 };
 
@@ -56,12 +56,17 @@ impl Replica {
 
     /// Returns the other voters that a missed deletion waits for, with the question to each.
     pub fn list_tombstone_checks(&self) -> impl Iterator<Item = (&Member, TombstoneCheck)> {
-        let own = self.record.config.iter().filter(|_| self.missed_deletion.is_some());
-        own.flat_map(move |own| {
+        let pair = self.missed_deletion.as_ref().zip(self.record.config.as_ref());
+        pair.into_iter().flat_map(move |(missed, own)| {
+            // The config before the deletion would have removed such a replica without any question.
+            // A restored one is in doubt, or its declaration has raised its promise.
+            let is_replaced = self.is_intact()
+                && self.record.promised.number <= missed.config.version.epoch.number
+                && missed.config.list_replicas().all(|it| it.replica != self.id);
+            let min_version = if is_replaced { ConfigVersion::default() } else { own.version };
             let voters = own.voters.iter().chain(&own.next_voters);
-            voters.filter(move |it| it.replica != self.id).map(|voter| {
-                let (volume, replica, min_version) = (own.volume, voter.replica, own.version);
-                (voter, TombstoneCheck { volume, replica, min_version })
+            voters.filter(move |it| it.replica != self.id).map(move |voter| {
+                (voter, TombstoneCheck { volume: own.volume, replica: voter.replica, min_version })
             })
         })
     }

@@ -6,6 +6,7 @@
 
 **Cause.** A handshake records its client in the volume's config, even one that only reads.
 
-**Not tried.** A reader could be served before its record is durable. A change of the writer would then have to allow for readers that no config lists.
+**Not tried.** A reader could be served before its record is durable. But a takeover during the outage can drop that record, and if the reader's frontend is then cut off,
+the next controller accepts a delete or a revert beside it. That trades a wait without a writable majority for a broken promise.
 
 **Test.** `outage_readers.handshake_during_write_outage`, an expected failure.

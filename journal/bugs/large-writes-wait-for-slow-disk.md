@@ -38,3 +38,7 @@ the longest wait is 6.2 s (`a_fivefold_slowdown_of_all_disks_delays_no_write_by_
 
 **In 0.3.0,** the large writers of `all_writers` wait 3.4 s, and the case is an ordinary one. Depth 128 remains: 5,760 queued writes take a disk of 100 operations a second
 over 10 s unless it completes six with each operation. `docs/guarantees.md` states that limit.
+The waits of minutes had [another cause](slow-disk-admits-nothing-for-minutes.md), which is fixed.
+
+The 23 s are twice the queue's 11.5 s, probably because a write waits for an earlier one of its block. Closing a slow disk's generations at 1/32 of the WAL, so that its write-back starts sooner,
+gave 23 s too.

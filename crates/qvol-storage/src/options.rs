@@ -16,8 +16,8 @@ pub struct EngineOptions {
     /// Writes of at least this many blocks bypass the WAL if they can, and so are written once.
     pub min_extent_blocks: u64,
     /// From this many blocks of small writes a second on, dense overwrites go to new, adjacent addresses,
-    /// and are rewritten in order later. `u64::MAX` keeps all in place, and 0 appends all that are dense.
-    /// See `journal/appended-overwrites.md`.
+    /// and are rewritten in order later. On a slow device any rate suffices. `u64::MAX` keeps all in place,
+    /// and 0 appends all that are dense. See `journal/appended-overwrites.md`.
     pub min_append_rate: u64,
 }
 

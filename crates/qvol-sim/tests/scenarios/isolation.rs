@@ -360,6 +360,38 @@ fn a_slow_majority_with_a_full_wal_serves_45_volumes_at_depth_16_within_10_s() {
     assert!(waits.iter().all(|wait| *wait < 10 * SECOND), "a write waits over 10 s: {waits:?}");
 }
 
+/// As [`measure_slow_majority_waits`], for 8 filled volumes and for longer than the WAL's free space lasts.
+fn measure_slow_overwrites(size_bytes: u64, queue_depth: usize, min_append_rate: u64) -> Duration {
+    let mut options = build_engine_options(3, EngineOptions::default().wal_bytes);
+    options.engine.min_append_rate = min_append_rate;
+    let mut cluster = Cluster::new(options, 64 * KIB);
+    let mut guests = Guest::start_all(&mut cluster, size_bytes, &[A; 8]);
+    guests.iter().for_each(|guest| guest.fill_volume(&mut cluster));
+    cluster.run_for(5 * SECOND);
+    guests.iter_mut().for_each(|guest| guest.load = Some(Load { queue_depth, ..SMALL_WRITES }));
+    cluster.cut_power(C);
+    let operation_time = from_millis(10);
+    cluster.set_disk_conditions(B, DiskConditions { operation_time, ..Default::default() });
+    let period = run_guests(&mut cluster, &mut guests, 330 * SECOND);
+    cluster.check_no_request_failed();
+    let longest_wait = find_longest_wait(&cluster, &guests, &period);
+    println!("the longest wait is {longest_wait:?}");
+    longest_wait
+}
+
+/// As for scattered writes to large volumes, each block takes the write-back one operation.
+#[test]
+fn a_slow_majority_serves_overwrites_in_place_within_10_s_during_a_long_write_back() {
+    assert!(measure_slow_overwrites(64 * MIB, 16, u64::MAX) < 10 * SECOND);
+}
+
+/// In place, the queues alone would take the disk over 10 s.
+#[test]
+fn a_slow_majority_appends_dense_overwrites_and_serves_deep_queues_within_10_s() {
+    let min_append_rate = EngineOptions::default().min_append_rate;
+    assert!(measure_slow_overwrites(32 * MIB, 128, min_append_rate) < 10 * SECOND);
+}
+
 #[test]
 fn a_slow_majority_serves_a_small_writer_beside_6_large_ones_across_a_restart() {
     let mut loads = [Load::random(Access::Fill, 512 * KIB, 8); 7];

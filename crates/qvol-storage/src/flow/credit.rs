@@ -19,9 +19,9 @@ const MAX_UNSYNCED_BATCH_COUNT: u64 = 16;
 /// to the write-back.
 const STEP_INTERVAL: Duration = Duration::from_millis(500);
 /// Each step releases at least this fraction of the WAL, however slow the write-back is. So the WAL
-/// absorbs deep queues for about 90 s, in which a failed member can be replaced.
+/// absorbs deep queues for about a minute.
 const STEP_DIVISOR: u64 = 256;
-/// Afterwards the steps shrink with the free space, so that it lasts until the checkpoint.
+/// Afterwards the steps shrink with the spare space.
 const FREE_STEP_DIVISOR: u64 = 64;
 
 /// Weights, as the WAL counts them since the engine was opened.
@@ -44,6 +44,8 @@ pub struct WalCredit {
     step_time: Duration,
     /// What the write-back's progress has released since `step_time`.
     step_bytes: u64,
+    /// The part of the WAL's used space that the write-back's progress has yet to cover.
+    unwritten_bytes: u64,
 }
 
 impl WalCredit {
@@ -56,6 +58,7 @@ impl WalCredit {
             device_state: DeviceState::Healthy,
             step_time: Duration::ZERO,
             step_bytes: 0,
+            unwritten_bytes: 0,
         }
     }
 
@@ -94,6 +97,7 @@ impl WalCredit {
     /// checkpoint. A third of the free space is released at once, to cover pauses of the write-back.
     pub fn start_period(&mut self, is_write_back_due: bool, usage: WalUsage) {
         self.is_write_back_due = is_write_back_due;
+        self.unwritten_bytes = usage.appended.saturating_sub(usage.checkpointed);
         let free_bytes = self.get_usable_end(usage).saturating_sub(usage.appended);
         self.limit = Some(usage.appended + free_bytes / 3);
         self.bound_limit(usage);
@@ -108,8 +112,9 @@ impl WalCredit {
         usage: WalUsage,
     ) {
         let (finished_count, remaining_count) = (finished_count as u64, remaining_count as u64);
-        let bytes = self.get_withheld_bytes(usage) * finished_count
-            / (finished_count + remaining_count).max(1);
+        let get_share = |bytes| bytes * finished_count / (finished_count + remaining_count).max(1);
+        let bytes = get_share(self.get_withheld_bytes(usage));
+        self.unwritten_bytes -= get_share(self.unwritten_bytes);
         self.step_bytes += bytes;
         self.release_bytes(bytes, usage);
     }
@@ -122,7 +127,7 @@ impl WalCredit {
             self.step_time = now;
             let min_bytes = match self.is_write_back_due {
                 true => (self.wal_bytes / STEP_DIVISOR)
-                    .min(self.get_withheld_bytes(usage) / FREE_STEP_DIVISOR),
+                    .min(self.get_spare_bytes(usage) / FREE_STEP_DIVISOR),
                 false => self.batch_bytes,
             };
             bytes = min_bytes.saturating_sub(mem::take(&mut self.step_bytes));
@@ -140,6 +145,14 @@ impl WalCredit {
 
     fn get_withheld_bytes(&self, usage: WalUsage) -> u64 {
         self.get_usable_end(usage) - self.get_limit(usage)
+    }
+
+    /// Returns the withheld space that is not needed to admit entries at the write-back's rate until
+    /// the checkpoint. On a slow device that is minutes away, and writers would get nothing meanwhile.
+    fn get_spare_bytes(&self, usage: WalUsage) -> u64 {
+        let is_healthy = self.device_state == DeviceState::Healthy;
+        let needed_bytes = if is_healthy { 0 } else { self.unwritten_bytes };
+        self.get_withheld_bytes(usage).saturating_sub(needed_bytes)
     }
 
     fn release_bytes(&mut self, bytes: u64, usage: WalUsage) {

@@ -12,7 +12,7 @@ An automatic learner is dropped once that list is empty and every voter has prov
 
 **Rejected.** A threshold of 1 s would leave a guest at hundreds of milliseconds for 10 minutes, and a false start now ends with the member's return.
 
-**Not done.** A learner whose copy does not advance for another reason stays. Its report cannot tell that from a wait for its turn.
+A [learner that its sources never answer](stalled-learner-is-kept.md) is dropped too.
 
 **Cost.** With one member dead and another at up to 200 ms, a guest has that latency for `replace_delay`. Cancelling a disk's drain abandons its moves.
 

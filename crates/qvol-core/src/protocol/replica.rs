@@ -226,6 +226,10 @@ pub enum ReplicaReply {
     },
     /// Follows a lease of a complete replica, if the sizes have changed or were last sent long ago.
     SnapshotUsage(Vec<crate::SnapshotUsage>),
+    /// Answers a repeated [`ReplicaRequest::Scan`] that still waits for its turn.
+    ScanQueued {
+        token: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -295,6 +299,9 @@ pub struct ReplicaReport {
     /// See [`crate::Storage::get_discard_credit`]. It lasts until the next report.
     #[serde(default)]
     pub discard_credit: Option<u32>,
+    /// No source has answered the replica's chunk requests for a minute. A wait for its turn does not count.
+    #[serde(default)]
+    pub is_resync_stalled: bool,
 }
 
 impl ReplicaReport {
@@ -341,6 +348,7 @@ impl ReplicaReply {
         matches!(
             self,
             Self::ScanRefused { .. }
+                | Self::ScanQueued { .. }
                 | Self::Versions { .. }
                 | Self::ImportTurn { .. }
                 | Self::QueryResult { result: QueryResult::Changes { .. }, .. }

@@ -625,6 +625,7 @@ impl Replica {
             lacks_image: self.lacks_image(disk),
             purged_sequence: self.get_purged_sequence(disk),
             discard_credit: disk.storage.get_discard_credit(self.id),
+            is_resync_stalled: self.resync_history.is_stalled(),
         }
     }
 

@@ -144,6 +144,27 @@ fn a_learner_that_is_often_absent_is_kept_while_its_copy_advances() {
     assert_eq!((cluster.list_voters(), count_replacements(&mut cluster)), (vec![A, B, D], 1));
 }
 
+/// Three learners share two sources, and each copy takes 96 s.
+#[test]
+fn a_learner_that_waits_for_its_turn_at_its_sources_is_kept() {
+    let mut settings = Settings::default();
+    (settings.resync.min_rate.0, settings.resync.max_rate.0) = (MIB / 16, MIB / 16);
+    let options = WorldOptions { settings, host_count: 6, ..build_options() };
+    let mut cluster = Cluster::new(options, MIB);
+    let guests = Guest::start_all(&mut cluster, 6 * MIB, &[A; 3]);
+    guests.iter().for_each(|guest| fill_volume(&mut cluster, guest.client, 6 * MIB));
+    cluster.cut_power(C);
+    cluster.run_for(SECOND * 2);
+    for (guest, node) in guests.iter().zip([D, E, F]) {
+        let call = cluster.build_move(C, node);
+        cluster.call_volume(A, guest.volume, call).unwrap();
+    }
+    let rule = cluster.intercept(Action::Watch, ANY, ANY, match_reply!(ScanQueued { .. }));
+    cluster.run_for(SECOND * 85);
+    assert!(cluster.get_matches(rule).len() > 20, "{}", cluster.get_matches(rule).len());
+    assert!(guests.iter().all(|guest| cluster.get_config(guest.volume).learners.len() == 1));
+}
+
 #[test]
 fn a_learner_leaves_a_source_with_corrupt_blocks() {
     let mut cluster = start_cluster(8 * MIB, 16 * MIB);

@@ -104,6 +104,22 @@ fn a_learner_is_dropped_once_the_voter_that_it_replaces_has_recovered() {
 }
 
 #[test]
+fn a_learner_whose_sources_never_answer_is_replaced_on_another_host() {
+    let (mut cluster, client) = start_cluster(from_millis(4000));
+    cluster.stop_workload(client);
+    let rule = cluster.block_resync(&[D, E]);
+    cluster.cut_power(C);
+    cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).learners.is_empty());
+    let learner = cluster.get_config(VOLUME).learners[0];
+    let stalled = cluster.get_node_index(learner.node);
+    cluster.block_resync(&[stalled]);
+    cluster.remove_rules(&[rule]);
+    cluster.run_for(from_millis(55_000));
+    assert_eq!(cluster.get_config(VOLUME).learners, [learner]);
+    cluster.wait_for_voters(&[A, B, D + E - stalled]);
+}
+
+#[test]
 fn a_dead_member_is_not_replaced_early_for_a_short_or_a_general_slowdown() {
     for (slow_nodes, millis) in [(&[B][..], 4000), (&[A, B], 30_000)] {
         let (mut cluster, _) = start_cluster(Settings::default().replace_delay);

@@ -329,6 +329,7 @@ impl Membership {
             || follower.is_lost()
             || get_disk_mode(context, learner) != DiskMode::Active
             || self.absences.is_absent(context, follower, max_absence)
+            || follower.get_report().is_some_and(|report| report.is_resync_stalled)
             || self.is_replacement_obsolete(context, group)
         {
             let host = context.directory.get_host_name(learner.node);

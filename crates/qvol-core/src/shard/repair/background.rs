@@ -69,7 +69,10 @@ impl<S: Storage> ReplicaSet<S> {
         let next_block = blocks.start;
         let index = self.scans.iter().position(|it| (it.from, it.address) == (from, address));
         let mut requests = index.map(|index| self.scans.remove(index).requests).unwrap_or_default();
-        requests.retain(|(other, _)| *other != token);
+        if let Some(position) = requests.iter().position(|(other, _)| *other == token) {
+            requests.remove(position);
+            context.send(from, Message::FromReplica(address, ReplicaReply::ScanQueued { token }));
+        }
         if requests.len() == MAX_CHUNK_COUNT {
             // The target has given up on it.
             requests.pop_front();
@@ -95,7 +98,9 @@ impl<S: Storage> ReplicaSet<S> {
         source: ReplicaAddress,
         reply: ReplicaReply,
     ) {
-        let (ReplicaReply::QueryResult { token, .. } | ReplicaReply::ScanRefused { token }) = reply
+        let (ReplicaReply::QueryResult { token, .. }
+        | ReplicaReply::ScanRefused { token }
+        | ReplicaReply::ScanQueued { token }) = reply
         else {
             return;
         };
@@ -107,6 +112,12 @@ impl<S: Storage> ReplicaSet<S> {
         }) else {
             return;
         };
+        if let Some(target) = self.replicas.get_mut(&id) {
+            target.resync_history.unanswered_count = 0;
+        }
+        if matches!(reply, ReplicaReply::ScanQueued { .. }) {
+            return;
+        }
         let mut bytes = 0;
         if let ReplicaReply::QueryResult {
             is_complete,

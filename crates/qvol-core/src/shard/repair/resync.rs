@@ -24,6 +24,8 @@ const RETRY_DELAY: Duration = from_millis(100);
 const REPAIR_WAIT: Duration = Duration::from_secs(60);
 /// The pause between the passes of a replica that has no space for the data that it lacks.
 const FULL_DISK_DELAY: Duration = Duration::from_secs(3);
+/// So many chunks in a row take a minute to time out.
+const MAX_UNANSWERED_COUNT: u32 = 20;
 /// Above any volume's count of complete copies.
 const MIN_REFUSED_RANK: u8 = 5;
 
@@ -58,6 +60,15 @@ pub(crate) struct ResyncHistory {
     corrupt_since: Option<Duration>,
     /// The passes that have found no space since the disk became full.
     refused_pass_count: u8,
+    /// The chunks that have timed out since a source last answered.
+    pub unanswered_count: u32,
+}
+
+impl ResyncHistory {
+    /// See [`crate::ReplicaReport::is_resync_stalled`].
+    pub fn is_stalled(&self) -> bool {
+        self.unanswered_count >= MAX_UNANSWERED_COUNT
+    }
 }
 
 /// Returns the members that the next chunk is requested from.
@@ -190,6 +201,7 @@ impl Replica {
         let (blocks, late) = (range.blocks.clone(), range.chunk.take());
         let first_late = late.as_ref().filter(|late| late.timeout_count == resync.timeout_count);
         if let Some(late) = first_late {
+            history.unanswered_count = history.unanswered_count.saturating_add(1);
             history.max_chunk_bytes = Some((late.max_bytes / 2).max(MIN_CHUNK_BYTES as u32));
         }
         // The controller may hear a source that this host cannot reach, or whose reads are slow.

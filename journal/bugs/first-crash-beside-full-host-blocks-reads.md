@@ -7,9 +7,11 @@
 **Cause.** A controller served nothing until its takeover's entries were on a majority, and these stop at a floor on the full disk. Without that floor, the disk hangs for good.
 Each commit that was 25 ms late also used up the reserve. Once that was fixed, 3 of 21 runs still blocked 1 to 7 volumes.
 
-**Fix.** Once a recovered entry is late and needs a full member, the controller answers frontends, records clients, and runs the commands of a deletion.
+**Fix.** Once a recovered entry is late and needs a full member, the controller answers frontends, records clients, and runs deletions of the volume or a snapshot, and handovers.
 Its config is committed, so no other entry of an earlier epoch can appear. Reads of the recovered blocks, all writes and all other commands still wait, so nothing overtakes those entries.
 Its leases claim no progress, and another takeover follows after 10 s.
+
+A later independent model-run test found that `snapshot delete`, `volume handover` and the reads of an earlier snapshot still hung. None of them depends on those entries.
 
 **Check.** With every takeover changed to serve that early, the simulator's 1,500 fixed seeds and 375 with snapshots passed.
 
@@ -25,5 +27,5 @@ Its leases claim no progress, and another takeover follows after 10 s.
 | Moving the controller to the full host, so that one crash spares it or both copies | Built, and dropped. The handover itself recovers entries, so it blocked scenarios that had passed. It would first have to drain the log, and it does not help after a power loss |
 | Recording each commit on the full member first, so that a takeover may drop the rest | The decision would have one copy, or cost two more round trips. It also needs a new feature level |
 
-**Tests.** `failover_beside_full_member`, and the scenarios `full_disks::*recovered_entr*`. The expected failures are `power_loss.written_blocks`, and
+**Tests.** `failover_beside_full_member`, and the scenarios `*recovered_entr*`. The expected failures are `power_loss.written_blocks`, and
 `overcommitted_disks.takeovers_beside_full_member.reads`, whose block may be one in flight. 011c162 fails both too, and then serves no read of any of their volumes (one run each).

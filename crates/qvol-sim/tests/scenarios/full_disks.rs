@@ -126,13 +126,13 @@ fn new_data_waits_for_a_majority_of_hung_disks_beside_a_full_one() {
     });
 }
 
-fn build_engine_options() -> WorldOptions {
+pub fn build_engine_options() -> WorldOptions {
     WorldOptions { storage: StorageKind::Engine, ..build_options() }
 }
 
 /// Only A and B have the acknowledged write of Y, and B does not know its commit. A then fails, and the
 /// full C has no space for it. Returns the values of X and Y.
-fn block_takeover(cluster: &mut Cluster, client: ClientIndex) -> [Value; 2] {
+pub fn block_takeover(cluster: &mut Cluster, client: ClientIndex) -> [Value; 2] {
     let old_value = cluster.write(client, X);
     fill_disks(cluster, &[C]);
     let conditions =

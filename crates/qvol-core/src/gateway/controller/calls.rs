@@ -108,13 +108,17 @@ impl Calls {
 }
 
 impl PendingCall {
-    /// The steps of a deletion do not, since it may free the space for which those entries wait.
+    /// A deletion does not, since it may free the space for which those entries wait. Nor does a change
+    /// of the writer, whose requests still follow them.
     fn needs_recovered_entries(&self) -> bool {
-        use CommandAction::{Cancel, Delete, FenceWriter};
+        use CommandAction::{Cancel, Delete, DeleteSnapshot, FenceWriter, Handover};
         !matches!(
             self.call,
             VolumeCall::GetStatus
-                | VolumeCall::Command(Command { action: Delete(_) | FenceWriter | Cancel, .. })
+                | VolumeCall::Command(Command {
+                    action: Delete(_) | DeleteSnapshot(_) | FenceWriter | Handover { .. } | Cancel,
+                    ..
+                })
         )
     }
 

@@ -342,7 +342,7 @@ impl Controller {
     ) {
         let Self { replication, reads, confirmations, .. } = self;
         let config = replication.get_group().get_committed_config();
-        if let Some(config) = config.filter(|_| replication.is_serving()) {
+        if let Some(config) = config.filter(|_| replication.accepts_requests()) {
             let size_bytes = config.snapshots.find_by_id(id).map_or(0, |it| it.size_bytes);
             let end = if bytes.end == u64::MAX { size_bytes } else { bytes.end };
             let bytes = bytes.start..end.max(bytes.start);

@@ -59,7 +59,9 @@ pub(super) fn finish_commands(context: &mut Context, replication: &mut Replicati
     if !config.snapshots.has_pending_work()
         || config.is_deleted
         || !group.is_settled()
-        || !replication.has_progress(context)
+        || !replication.is_responding(context)
+        // A deletion may free the space for the recovered entries. A revert may cover them.
+        || !(replication.is_serving() || config.snapshots.dead_ranges.is_empty())
     {
         return;
     }

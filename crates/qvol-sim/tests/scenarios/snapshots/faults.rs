@@ -282,3 +282,24 @@ fn a_controller_in_a_frontend_takes_snapshots_that_are_read_across_its_restart()
         }
     });
 }
+
+#[test]
+fn recovered_entries_without_space_block_no_snapshot_and_no_handover() {
+    run_scenario_with(crate::full_disks::build_engine_options(), |cluster| {
+        let client = cluster.attach_writer(A);
+        let [deleted, kept] = ["deleted", "kept"].map(|name| create_snapshot(cluster, name));
+        let old_value = cluster.read(client, Y);
+        let [_, new_value] = crate::full_disks::block_takeover(cluster, client);
+        let reader = cluster.connect(D);
+        let read = cluster.start_read(reader, Y);
+        assert_eq!(read_snapshot(cluster, &kept, Y), old_value);
+        delete_snapshot(cluster, &deleted);
+        cluster.run_until(TIMEOUT, |world| !world.get_config(VOLUME).snapshots.needs_release());
+        cluster.check_blocked(read, from_millis(1000));
+        crate::writer_role::hand_over(cluster);
+        cluster.restore_node(C);
+        cluster.restart(C);
+        assert_eq!(cluster.read_via(D, Y), new_value);
+        assert_eq!(read_snapshot(cluster, &kept, Y), old_value);
+    });
+}

@@ -1,6 +1,7 @@
 """One member is full, and another's disk hangs. New data fails, and holds up no overwrite or discard."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.blocks import BLOCK_SIZE, MIB
 from harness.dev_cluster import DevCluster
@@ -36,3 +37,35 @@ def write_to_hole():
     }
     results = {name: client.try_request(*it) for name, it in requests.items()}
     check_promise(list(results.values()) == ["ENOSPC", "done", "done"], f"{results=}")
+
+
+@register_case()
+def slow_disk_is_not_hung():
+    """node3's disk has room, and takes 300 ms for each request."""
+    cluster = DevCluster(
+        3,
+        {"wal_size": "16MiB"},
+        disk={"size": 300 * MIB, "is_volatile": True},
+        disk_nodes=["node2", "node3"],
+    )
+    names = [f"disk-{index + 1}" for index in range(8)]
+    cluster.run_cli(f"volume create disk --count {len(names)} --size 1GiB")
+    clients = [cluster.connect_client("node1", name, 25) for name in names]
+    for client in clients:
+        client.write_block(0)
+    cluster.disks["node2"].fill_free_space()
+    require_condition(
+        lambda: cluster.query_json("disk list")[1]["state"] == "full", 30, "a full disk"
+    )
+    cluster.disks["node3"].send_command("io_delay 300000")
+    outcomes, deadline = set(), time.monotonic() + 15
+
+    def write_holes(client):
+        for offset in range(MIB, 17 * MIB, 2 * MIB):
+            if outcomes <= {"done"} and time.monotonic() < deadline:
+                outcomes.add(client.try_request(WRITE, offset, b"b" * (2 * MIB)))
+
+    with ThreadPoolExecutor(len(clients)) as executor:
+        list(executor.map(write_holes, clients))
+    cluster.disks["node3"].send_command("io_delay 0")
+    check_promise("ENOSPC" not in outcomes, f"{outcomes=}")

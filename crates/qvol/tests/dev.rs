@@ -2,7 +2,14 @@
 
 mod common;
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path, process::Command};
+use std::{
+    fs,
+    os::unix::{fs::MetadataExt, net::UnixStream},
+    path::Path,
+    process::Command,
+    thread,
+    time::Duration,
+};
 
 use common::*;
 
@@ -24,6 +31,33 @@ fn down_stops_paused_processes_and_up_restores_the_data_and_settings() {
     run_qemu_io(&uri, &["read -P 7 0 64k"]);
     let settings = &cluster.run_json(&["config", "--node", "node2"])["node"];
     assert_eq!((&settings["replace_delay"], &settings["rack"]), (&"5s".into(), &"rack2".into()));
+}
+
+#[test]
+fn kill_returns_only_once_a_late_socket_closer_has_closed_the_sockets() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    let node = cluster.get_node("node1");
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", node.pid.unwrap()));
+    let closer_pid: i32 = children.unwrap().trim().parse().unwrap();
+    let read_stat = || fs::read_to_string(format!("/proc/{closer_pid}/stat")).unwrap();
+    wait_until("the closer has started", || read_stat().contains("(socket-closer)"));
+    // SIGSTOP would not last: the kernel continues a process group that becomes orphaned.
+    let trace_closer = |request| {
+        // SAFETY: these requests take no address and no data.
+        let result = unsafe { libc::ptrace(request, closer_pid, 0_usize, 0_usize) };
+        assert_eq!(result, 0, "ptrace: {}", std::io::Error::last_os_error());
+    };
+    trace_closer(libc::PTRACE_SEIZE);
+    trace_closer(libc::PTRACE_INTERRUPT);
+    wait_until("the closer is stopped", || read_stat().contains(") t "));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            cluster.control_nodes("kill", &["node1"]);
+            UnixStream::connect(&node.nbd_socket).unwrap_err();
+        });
+        thread::sleep(Duration::from_millis(500));
+        trace_closer(libc::PTRACE_DETACH);
+    });
 }
 
 #[test]

@@ -15,7 +15,9 @@ from .nbd_client import HandshakeRefused, NbdClient, NbdError
 from .processes import (
     create_directory,
     get_program,
+    is_closer_with_sockets,
     is_running,
+    list_children,
     read_log,
     run_command,
     start_process,
@@ -103,9 +105,13 @@ class Cluster:
                 os.kill(self.nodes[name].pid, number)
 
     def stop_nodes(self, *names, number=signal.SIGTERM):
+        children = [it for name in names for it in list_children(self.nodes[name].pid)]
         self.signal_nodes(number, *names)
         require_condition(
-            lambda: not any(map(self.is_node_running, names)),
+            lambda: (
+                not any(map(self.is_node_running, names))
+                and not any(map(is_closer_with_sockets, children))
+            ),
             60,
             f"the exit of {names}",
             0.005,

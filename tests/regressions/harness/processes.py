@@ -79,6 +79,24 @@ def is_running(pid):
     return status["State"][0] not in "ZX" or int(status["Threads"][0]) > 1
 
 
+def list_children(pid):
+    try:
+        return Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    except OSError:
+        return []
+
+
+def is_closer_with_sockets(pid):
+    """A killed node's `socket-closer` holds that node's sockets until it has run."""
+    directory = Path(f"/proc/{pid}")
+    try:
+        return (directory / "comm").read_text() == "socket-closer\n" and any(
+            os.readlink(it).startswith("socket:") for it in directory.glob("fd/*")
+        )
+    except OSError:
+        return False
+
+
 def get_resident_mib(pid):
     return int(read_process_status(pid)["VmRSS"][0]) // 1024
 

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -67,6 +67,14 @@ impl Daemon {
         Some(format!("{pid}\n{start_time}\n{inode}\n{boot_id}"))
     }
 
+    /// Returns the pid of the child that holds a killed node's sockets until it has run.
+    fn find_socket_closer(&self) -> Option<Pid> {
+        let pid = self.get_pid()?;
+        let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).ok()?;
+        let mut pids = children.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?));
+        pids.find(|pid| is_closer_with_sockets(*pid))
+    }
+
     /// Starts `command` unless the process is running, and returns the pid of a new process.
     pub fn start(&self, command: &mut Command) -> anyhow::Result<Option<Pid>> {
         // The lock serializes concurrent starts. It is on a descriptor that the child never gets.
@@ -106,17 +114,33 @@ impl Daemon {
     }
 }
 
+fn is_closer_with_sockets(pid: Pid) -> bool {
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let mut targets = descriptors.filter_map(|it| fs::read_link(it.path()).ok());
+    fs::read_to_string(format!("/proc/{pid}/comm")).is_ok_and(|name| name == "socket-closer\n")
+        && targets.any(|target| target.to_string_lossy().starts_with("socket:"))
+}
+
 pub fn signal_all(daemons: &[Daemon], signal: Signal) -> anyhow::Result<()> {
     daemons.iter().try_for_each(|daemon| daemon.send_signal(signal))
 }
 
-/// Sends SIGKILL to all of `daemons`, and waits until they have exited.
+/// Sends SIGKILL to all of `daemons`, and waits until they have exited and their sockets are closed.
 pub fn kill_all(daemons: &[Daemon]) -> anyhow::Result<()> {
+    let closers = Vec::from_iter(daemons.iter().filter_map(Daemon::find_socket_closer));
     signal_all(daemons, Signal::KILL)?;
-    match wait_for_exit(daemons, KILL_TIMEOUT) {
-        None => Ok(()),
-        Some(daemon) => bail!("{} still runs {KILL_TIMEOUT:?} after SIGKILL", daemon.name),
+    if let Some(daemon) = wait_for_exit(daemons, KILL_TIMEOUT) {
+        bail!("{} still runs {KILL_TIMEOUT:?} after SIGKILL", daemon.name);
     }
+    let deadline = Instant::now() + KILL_TIMEOUT;
+    while let Some(pid) = closers.iter().find(|pid| is_closer_with_sockets(**pid)) {
+        ensure!(
+            Instant::now() < deadline,
+            "socket-closer {pid} still holds a killed node's sockets"
+        );
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
 }
 
 /// Sends SIGTERM to all of `daemons`, paused ones too, and kills those that do not exit.

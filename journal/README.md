@@ -156,6 +156,7 @@ the [manual](../README.md#documentation) describes the present.
 - [The fault suite on real processes](fault-suite.md)
 - [One suite for the bugs that real processes showed](regression-suite.md)
 - [One pool for all tests](test-pool.md)
+- [Repeating the Rust tests that use a clock](repeated-rust-tests.md)
 - [The independent audit](audit.md)
 - [Audit scenarios that can fail](audit-scenarios.md)
 - [Review against outside sources, and fuzzing](review.md)

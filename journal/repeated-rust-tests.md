@@ -1,0 +1,27 @@
+# Repeating the Rust tests that use a clock
+
+**Problem.** About one full run in four failed, each time in another test, after the same commit had passed.
+
+**Method.** A loop ran the Rust tests that are not deterministic, except `qvol/disks`, each in its own namespaces as `tests/run.py` does. New and changed tests
+got more runs. Each run had 1, 2, 4 or 20 random cores, and its files on tmpfs or on the disk. Other work kept the 32 cores at a load average of 30 to 240.
+
+Load alone failed no test. So most later runs also had late threads: two processes in the test's pid namespace kept choosing a process, and held all or a third of
+its threads for up to 100 or 200 ms, with `PTRACE_SEIZE` and `PTRACE_INTERRUPT`. That leaves out the tests that use `strace` or compare rates.
+
+| Runs | Count | Failures |
+|---|---|---|
+| Under load alone | 5,896 | 0 |
+| With late threads | 4,458 | 15 |
+
+They cover 629 tests. Each of the 284 integration tests of `qvol` ran at least 4 times, so a failure in 1 of 100 runs can remain.
+
+| Failures | Tests | Cause |
+|---|---|---|
+| 3 | One each of `discovery`, `markers` and `faults/host_disk` | [A kill returned before the node's sockets were closed](bugs/start-after-kill-finds-old-sockets.md). Fixed |
+| 10 | Three of `access`, one of `node_process`, one of `links::tests::network_faults` | The method: a held thread's `epoll_wait` or `recv` gets EINTR, which these tests do not expect. `node_process` discards the error, so its cause is inferred |
+| 2 | `partitions::majority_side_serves_…` and `partial_partitions_cause_no_takeover_loop` | They counted 2 takeovers and allow 1. Probably the method, because a controller that is held for 200 ms may be replaced. Not traced, and unchanged |
+
+**By reading.** Two tests of `ok-to-stop` changed their scripted fleet from a spinning thread, which had to run within the 1.8 s of the rechecks. The fleet now makes the
+change in the call that the thread waited for. Neither had failed.
+
+**Not covered.** An idle machine, on which a test can be faster than it expects.

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
     ConfigVersion, Endpoint, Entry, Epoch, Location, LogIndex, Member, Message, NodeId, Promise,
-    ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, RollbackEvidence, VolumeConfig,
-    WitnessReport, WitnessedStamp,
+    ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, VolumeConfig, WitnessReport,
+    WitnessedStamp,
     context::{Context, Timer},
     flow::Backoff,
     incident::check_invariant,
@@ -65,8 +65,6 @@ pub(crate) struct Takeover {
     /// The entries from `commit_index + 1` through the cut.
     pub recovered: Vec<Entry>,
     pub elapsed_times: ElapsedTimes,
-    /// See [`Candidate::find_excluded_voter`].
-    pub excluded_voter: Option<Member>,
 }
 
 impl Candidate {
@@ -426,34 +424,7 @@ impl Candidate {
         config.record_event(context.unix_time, format!("controller on {host} ({reason})"));
         let leases = promises().filter_map(|promise| promise.elapsed_times.clone());
         let (_, elapsed_times) = leases.min_by_key(|(age, _)| *age).unwrap_or_default();
-        let excluded_voter = self.find_excluded_voter(promises_by_replica, commit_index);
-        Some(Takeover {
-            config,
-            previous_epoch,
-            commit_index,
-            recovered,
-            elapsed_times,
-            excluded_voter,
-        })
-    }
-
-    /// If only one voter has a committed entry, another was rolled back, though no stamp shows which.
-    /// Without either of those, every quorum for a read or a resync includes the holder.
-    fn find_excluded_voter(&self, promises: &Promises, commit_index: LogIndex) -> Option<Member> {
-        let is_valid = |entry: &Entry| self.config.epoch_history.is_valid(entry.epoch, entry.index);
-        let lacks_commit = |omitted: Option<ReplicaId>| {
-            let is_counted = |replica| promises.contains_key(&replica) && Some(replica) != omitted;
-            let counted = promises.iter().filter(|(replica, _)| is_counted(**replica));
-            self.config.has_quorum(|member| is_counted(member.replica))
-                && RollbackEvidence::lacks_commit(
-                    counted.map(|(_, it)| &it.1),
-                    commit_index,
-                    is_valid,
-                )
-        };
-        let holder = promises.keys().find(|it| lacks_commit(Some(**it)) && !lacks_commit(None))?;
-        let others = self.config.voters.iter().copied().filter(|it| it.replica != *holder);
-        others.min_by_key(|voter| self.get_promise(*voter).map(|it| it.complete_index))
+        Some(Takeover { config, previous_epoch, commit_index, recovered, elapsed_times })
     }
 }
 

@@ -11,7 +11,7 @@ use super::{
     controller::Controller,
 };
 use crate::{
-    Epoch, ReplicaReply, VolumeConfig, VolumeId, compute_name_hash,
+    Epoch, VolumeConfig, VolumeId, compute_name_hash,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL},
 };
 
@@ -143,13 +143,7 @@ impl Gateway {
         self.candidates.remove(&volume);
         self.active_controllers.insert(volume);
         self.controller_names.insert((compute_name_hash(&takeover.config.name), volume));
-        let excluded_voter = takeover.excluded_voter;
-        let mut controller = Controller::new(&mut self.context, takeover);
-        if let Some(voter) = excluded_voter {
-            tracing::warn!(%volume, "only one voter has a committed write, so a disk was rolled back");
-            controller.handle_reply(&mut self.context, voter, ReplicaReply::Lost);
-        }
-        self.controllers.insert(volume, controller);
+        self.controllers.insert(volume, Controller::new(&mut self.context, takeover));
     }
 
     pub(super) fn start_candidacy(

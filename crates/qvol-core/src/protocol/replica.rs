@@ -302,6 +302,9 @@ pub struct ReplicaReport {
     /// No source has answered the replica's chunk requests for a minute. A wait for its turn does not count.
     #[serde(default)]
     pub is_resync_stalled: bool,
+    /// How many committed indexes in a row the replica lacks after `complete_index`.
+    #[serde(default)]
+    pub gap_length: u64,
 }
 
 impl ReplicaReport {

@@ -626,6 +626,10 @@ impl Replica {
             purged_sequence: self.get_purged_sequence(disk),
             discard_credit: disk.storage.get_discard_credit(self.id),
             is_resync_stalled: self.resync_history.is_stalled(),
+            gap_length: disk.storage.get_progress(self.id).map_or(0, |progress| {
+                let committed = 1..progress.commit_index + 1;
+                progress.applied.gaps(&committed).next().map_or(0, |gap| gap.end - gap.start)
+            }),
         }
     }
 

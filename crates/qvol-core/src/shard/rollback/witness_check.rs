@@ -93,13 +93,13 @@ impl RollbackCheck {
         };
         let now = context.now;
         let is_extended = match request {
-            // Only a controller can carry out the operator's drain or removal of the silent disk.
+            // Only a controller can carry out the operator's drain or removal of a disk.
             ReplicaRequest::PreVote { is_idle: true, .. } => {
                 let is_leaving = |voter: Member| {
                     let host = context.hosts.get(&voter.node);
                     host.is_some_and(|host| host.get_disk_mode(voter.slot) != DiskMode::Active)
                 };
-                replica.list_witnessing_voters().any(|it| is_awaited(it) && !is_leaving(it))
+                !replica.record.config.iter().flat_map(|it| &it.voters).copied().any(is_leaving)
             }
             ReplicaRequest::PreVote { .. } | ReplicaRequest::Prepare => {
                 let (first_at, last_at) = self.demands.entry(id).or_insert((now, now));

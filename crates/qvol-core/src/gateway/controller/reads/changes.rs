@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 
-use crate::{BLOCK_BYTES, ChangeExtent, Difference, Member, VolumeConfig};
+use crate::{BLOCK_BYTES, ChangeExtent, Difference, Member};
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct ChangeList {
@@ -41,15 +41,9 @@ impl ChangeList {
     }
 
     /// Returns the extents of a prefix of `bytes`, once a complete member or a quorum has answered.
-    pub fn build_extents(
-        &self,
-        config: &VolumeConfig,
-        bytes: Range<u64>,
-    ) -> Option<Vec<ChangeExtent>> {
+    pub fn build_extents(&self, has_quorum: bool, bytes: Range<u64>) -> Option<Vec<ChangeExtent>> {
         let end = bytes.end.min(self.next_block?.saturating_mul(BLOCK_BYTES));
-        if end <= bytes.start
-            || !(self.has_complete_reply || config.has_quorum(|member| self.has_reply(member)))
-        {
+        if end <= bytes.start || !(self.has_complete_reply || has_quorum) {
             return None;
         }
         let (mut extents, mut offset) = (Vec::new(), bytes.start);

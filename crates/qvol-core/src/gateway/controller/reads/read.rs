@@ -202,11 +202,17 @@ impl Read {
         group: &Group,
         empty_sources: &[Member],
     ) -> Option<Outcome> {
+        let is_quorum = |has_reply: &dyn Fn(Member) -> bool| {
+            self.config.has_quorum(has_reply)
+                && !group.lacks_write_of_other_voter(context, has_reply)
+        };
         if let (Some(changes), Purpose::Client { read, .. }) = (&self.changes, &self.purpose) {
-            return changes.build_extents(&self.config, read.bytes.clone()).map(Outcome::Changes);
+            let has_reply = |member| changes.has_reply(member);
+            let extents = changes.build_extents(is_quorum(&has_reply), read.bytes.clone());
+            return extents.map(Outcome::Changes);
         }
         let has_all_writes = self.replies.iter().any(|reply| reply.is_complete)
-            || self.config.has_quorum(|member| self.has_reply(member));
+            || is_quorum(&|member| self.has_reply(member));
         let lacks_suspect = matches!(self.purpose, Purpose::Repair { suspects, .. }
             if !suspects.iter().all(|member| self.has_reply(*member)));
         if !has_all_writes || lacks_suspect {

@@ -211,6 +211,32 @@ impl Group {
         self.verified_quorum = None;
     }
 
+    /// Whether a quorum lacks a committed write that another voter may supply. Only a rollback causes
+    /// that, so such a quorum must not answer a read or resync from itself.
+    pub fn lacks_write_of_other_voter(
+        &self,
+        context: &Context,
+        is_in_quorum: impl Fn(Member) -> bool,
+    ) -> bool {
+        let voters =
+            || self.followers.iter().filter(|it| self.config.has_voter(it.get_member().replica));
+        // A member that has not reported yet may lack any write.
+        let mut common_gap = 0..LogIndex::MAX;
+        let quorum = voters().filter(|it| is_in_quorum(it.get_member()));
+        for report in quorum.filter_map(Follower::get_report) {
+            let gap_end = report.complete_index.saturating_add(report.gap_length);
+            common_gap = common_gap.start.max(report.complete_index)..common_gap.end.min(gap_end);
+        }
+        // Its first reply to a new controller can be the last of the three.
+        let is_early = context.get_elapsed(self.proposed_at) < context.settings.failure_timeout;
+        let may_answer = |voter: &Follower| {
+            voter.is_reachable(context)
+                || (is_early && !voter.is_lost() && voter.get_heard_at().is_none())
+        };
+        !common_gap.is_empty()
+            && voters().any(|it| !is_in_quorum(it.get_member()) && may_answer(it))
+    }
+
     /// Returns the sources from which `target` is to resync, if it is stale and there are enough.
     pub(super) fn plan_resync(&self, context: &Context, target: &Follower) -> Option<ResyncOrder> {
         // A full voter needs the discards that it has missed.
@@ -246,7 +272,9 @@ impl Group {
         for voter in voters {
             sources.push(voter.get_member());
             let is_source = |member| member == target || sources.contains(&member);
-            if self.has_quorum(|other| is_source(other.get_member())) {
+            if self.has_quorum(|other| is_source(other.get_member()))
+                && !self.lacks_write_of_other_voter(context, is_source)
+            {
                 return Some(ResyncOrder { sources, is_quorum: true, rank });
             }
         }

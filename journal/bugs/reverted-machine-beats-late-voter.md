@@ -21,7 +21,7 @@ The wait has a limit, because the dead host's replicas must be replaced. Pre-vot
 
 - A host that heard no quorum still sent a client's query. So the usual order, in which the two machines start seconds apart, lost the write in 4 runs of 4. A replica without a controller now sends `LocateOrphan`, to hosts of its own release, and a route records when a client last needed it.
 - The first start wrote the runtime marker, so a restart or a reload ended the wait. The node's record now keeps the number of that start until the wait has ended. A replica that has continued since does not wait again.
-- `disk drain` of the disk that had failed in the power loss never began, since no volume had a controller. A draining or removed disk is now awaited only for the 4 s.
+- `disk drain` of the disk that had failed in the power loss never began, since no volume had a controller. With any voter's disk draining or removed, the wait now has only the 4 s.
 - The first controller counted the dead host's absence from zero, so its replacement took twice `replace_delay`. The promise now carries the wait as that voter's absence.
 
 **Cost.** If a volume needs a rebooted host while its third is dead, it serves 4 s after that start, not 0.5 s. If nobody asks for it, it has no controller for up to `replace_delay`: status calls it unavailable,

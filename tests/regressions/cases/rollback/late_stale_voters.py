@@ -32,13 +32,13 @@ def read_during_resync(variant):
     for node in cluster.nodes.values():
         remove_runtime_markers(node.state_directory)
     cluster.start_nodes("node1", "node2", *["node3"] * (variant == "together"))
-    client = cluster.connect_client("node2")
+    try:
+        client = cluster.connect_client("node2")
+    finally:
+        # With that evidence, node1 alone is no majority, and the handshake times out.
+        if cluster.search_logs("stops voting"):
+            raise Skipped("node1 had stored node2's stamp")
     labels = [client.read_label(3000)]
-    if any(
-        it["state"] == "lost" and it["node"] == "node2"
-        for it in cluster.show_volume()["replicas"]
-    ):
-        raise Skipped("node1 had stored node2's stamp")
     cluster.start_nodes(*["node3"] * (variant == "late"))
     for _ in range(10):
         time.sleep(0.4)

@@ -159,6 +159,8 @@ pub fn lose_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
     cluster.start_node(B);
     cluster.run_for(TIMEOUT);
     assert_ne!(cluster.read_via(B, X), value);
+    // The read and the resync both wait for A, and the resync then for the next lease.
+    cluster.run_for(from_millis(500));
     assert!(!cluster.is_stale(B) && !cluster.is_stale(C));
     value
 }

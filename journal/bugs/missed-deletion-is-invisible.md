@@ -8,6 +8,9 @@
 
 **Fix.** After 10 s, status reports `leftover_volume` with the awaited host, and `delete --id --without-majority` accepts the volume. The wait itself stays: the silent voter may be the other half of a restored majority.
 
-The same test found that both steps that `import_unfinished` advised were refused once the importing host had died. With a recorded writer, it now advises `delete --force`.
+A later independent test found three gaps. A copy that stays for good, after another voter's disk was replaced, counted as an unavailable volume and blocked `ok-to-stop` and removals: it is now a leftover, which blocks only its own host's removal.
+A copy that waits for a host of an earlier release was not reported, and one that waits for a dead host had no advice for its recovery.
 
-**Tests.** `undone_deletions.missed_deletion_beside_silent_voter`, and in `qvol-admin`, `unfinished_import_with_a_recorded_writer_needs_a_forced_delete`.
+The first test also found that both steps that `import_unfinished` advised were refused once the importing host had died. With a recorded writer, it now advises `delete --force`.
+
+**Tests.** `undone_deletions.missed_deletion_beside_silent_voter` and `_beside_replaced_disk`, and in `qvol-admin`, `unfinished_import_with_a_recorded_writer_needs_a_forced_delete`.

@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 use bytesize::ByteSize;
 use qvol_catalog::Operation;
 use qvol_core::{
-    CatalogCopy, HostCall, Member, NodeId, ReplicaCondition, ResyncLimits, VolumeConfig,
-    VolumeState,
+    Call, CatalogCopy, HostCall, Member, NodeId, ReplicaCondition, ResyncLimits, VolumeCall,
+    VolumeConfig, VolumeState,
 };
 
 use crate::{
@@ -19,6 +19,10 @@ use crate::{
 /// Of the volumes that block a stop only because a replica is behind.
 const RECHECK_COUNT: usize = 6;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(300);
+/// A repeated check asks for the others.
+const MAX_ELECTION_COUNT: usize = 512;
+/// Covers the 4 s for which the voters still wait.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(6);
 
 pub fn find_host(catalog: &CatalogCopy, name: &str) -> ApiResult<NodeId> {
     qvol_core::validate_name(name).map_err(ApiError::invalid)?;
@@ -104,6 +108,25 @@ async fn survey_all_volumes(service: &Service, nodes: &[NodeId]) -> ApiResult<Su
     Ok(survey)
 }
 
+/// After a reboot, a majority waits for its silent voter until a caller asks for the volume. Asks for
+/// those that wait only for `nodes`, and returns whether there are any.
+async fn request_elections(cluster: &Cluster, survey: &Survey, nodes: &[NodeId]) -> bool {
+    let mut volumes = survey.list_volumes();
+    volumes.retain(|volume| {
+        let members = volume.config.iter().flat_map(|config| config.get_members());
+        let silent = Vec::from_iter(members.filter(|it| !survey.has_shard_answered(*it)));
+        volume.report.state == VolumeState::Unavailable
+            && volume.report.controller.is_none()
+            && volume.report.has_intact_majority()
+            && !silent.is_empty()
+            && silent.iter().all(|it| nodes.contains(&it.node))
+    });
+    let calls = volumes.iter().take(MAX_ELECTION_COUNT).map(|volume| {
+        cluster.call(Call::Volume(volume.location.clone(), VolumeCall::GetStatus), ELECTION_TIMEOUT)
+    });
+    !futures_util::future::join_all(calls).await.is_empty()
+}
+
 /// Whether `volume` may pass soon, because a replica that runs is only behind.
 fn is_catching_up(volume: &SurveyedVolume) -> bool {
     volume.report.replicas.iter().any(|replica| {
@@ -119,7 +142,10 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
     if nodes.is_empty() {
         return Err(ApiError::invalid("name at least one host, or a rack"));
     }
-    let survey = survey_dependents(service, catalog, &nodes).await?;
+    let mut survey = survey_dependents(service, catalog.clone(), &nodes).await?;
+    if request_elections(cluster, &survey, &nodes).await {
+        survey = survey_dependents(service, catalog, &nodes).await?;
+    }
     let (volumes, paths) = (survey.list_volumes(), PathFaults::new(&survey));
     // A leftover has no majority to lose, and would block its hosts until it is deleted.
     let mut affected: Vec<&SurveyedVolume> = Vec::new();

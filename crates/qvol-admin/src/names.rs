@@ -57,8 +57,9 @@ impl NameGroup<'_> {
         let is_only_cached =
             volume.config.is_none() && catalog.find_other_owner(&volume.report.name, id).is_none();
         !volume.is_serving()
-            && (is_only_cached || !configs.any(|it| is_rival_of(it)))
-            && (self.survey.catalog.is_leftover(&volume.report.name, volume.location.volume)
+            && (volume.is_deleted || is_only_cached || !configs.any(|it| is_rival_of(it)))
+            && (volume.is_deleted
+                || self.survey.catalog.is_leftover(&volume.report.name, volume.location.volume)
                 || self.is_superseded(volume)
                 || (!volume.is_silent() && self.volumes.iter().any(is_replaced_by)))
     }
@@ -97,13 +98,17 @@ impl NameGroup<'_> {
         let (leftovers, contenders): (Vec<_>, Vec<_>) =
             self.volumes.iter().partition(|volume| self.is_leftover(volume));
         let mut problems = Vec::from_iter(leftovers.into_iter().map(|volume| {
+            let VolumeReport { name, id, .. } = &volume.report;
+            let recovery = volume.is_deleted.then(|| {
+                format!("; if a restore was to undo its deletion, run `qvol volume recover {name} --id {id}`")
+            });
             build_problem(
                 ProblemKind::LeftoverVolume,
                 format!(
                     "hosts hold copies of an earlier volume of this name: {}",
                     describe_volume(volume)
                 ),
-                format!("if nothing in them is needed, run {}", format_delete_command(volume)),
+                format!("if nothing in them is needed, run {}{}", format_delete_command(volume), recovery.unwrap_or_default()),
             )
         }));
         let abandoned_volumes = &self.survey.catalog.abandoned_volumes;
@@ -159,16 +164,22 @@ pub(crate) fn diagnose_missed_deletions(
         });
     let problems = copies.filter_map(|(host, copy)| {
         let VolumeConfig { name, volume, voters, .. } = copy.config.as_deref()?;
-        let silent = voters.iter().find(|voter| !survey.has_shard_answered(**voter))?;
-        let silent = survey.get_name(silent.node);
+        let deletion = format!(
+            "if nothing in the copy is needed, run `qvol volume delete {name} --id {volume} --without-majority`"
+        );
+        let action = match voters.iter().find(|voter| !survey.has_shard_answered(**voter)) {
+            None => format!("upgrade its other hosts or, {deletion}"),
+            Some(voter) => format!(
+                "start {silent} with its disk or, {deletion}. If it is needed, and {silent} is gone for \
+                 good, run `qvol host remove {silent}`, and `qvol volume recover {name} --id {volume}`",
+                silent = survey.get_name(voter.node)
+            ),
+        };
         Some(Problem::new(
             ProblemKind::LeftoverVolume,
             format!("volume {name}"),
-            format!("it was deleted, and its copy on {host} stays until {silent} confirms that"),
-            format!(
-                "start {silent} with its disk or, if nothing in the copy is needed, run \
-                 `qvol volume delete {name} --id {volume} --without-majority`"
-            ),
+            format!("it was deleted, and its copy on {host} stays until its other hosts confirm that"),
+            action,
         ))
     });
     problems.collect()

@@ -343,8 +343,9 @@ impl Service {
             find_corrupt_recovery(&survey, volume_id).filter(|_| !copies.is_empty())
         {
             return Err(ApiError::refused(format!(
-                "cannot delete {selector} without a majority: {recovered} has a corrupt block, which \
-                 the copy on {} may have intact. Recover that copy too, or overwrite the block",
+                "cannot delete {selector} without a majority: {recovered} does not serve or has a \
+                 corrupt block, so it may need the copy on {}. Recover that copy too, or first start \
+                 that volume and overwrite the block",
                 survey.get_name(copies[0].0)
             )));
         }
@@ -518,15 +519,29 @@ fn choose_copy(
     ))
 }
 
-/// Returns a volume that was recovered from `origin`, and has a corrupt block on each voter. It cannot
-/// repair that from the other copies of `origin`, which include the retained replicas.
-fn find_corrupt_recovery(survey: &Survey, origin: VolumeId) -> Option<&str> {
-    let mut statuses = survey.answers.values().flat_map(|host| &host.volumes);
-    let status = statuses.find(|status| {
-        let mut voters = status.members.iter().filter(|it| it.is_voter);
-        status.config.recovered_from == Some(origin) && voters.all(|it| it.has_corrupt_blocks)
-    })?;
-    Some(&status.config.name)
+/// Returns a last volume of the recoveries from `origin` that has a corrupt block, or no controller to
+/// tell. It cannot repair from the other copies of `origin`, which include the retained replicas.
+fn find_corrupt_recovery(survey: &Survey, origin: VolumeId) -> Option<String> {
+    let mut recovered = survey.list_volumes();
+    recovered.retain(|it| it.get_origin().is_some());
+    let mut descendants = vec![origin];
+    while let Some(source) = descendants.pop() {
+        for volume in Vec::from_iter(recovered.extract_if(.., |it| it.get_origin() == Some(source)))
+        {
+            let (id, report) = (volume.location.volume, volume.report);
+            let is_discarded =
+                volume.is_deleted || survey.catalog.abandoned_volumes.contains_key(&id);
+            let may_be_corrupt = match report.controller {
+                Some(_) => report.replicas.iter().any(|it| it.has_corrupt_blocks),
+                None => !is_discarded && recovered.iter().all(|it| it.get_origin() != Some(id)),
+            };
+            if may_be_corrupt {
+                return Some(report.name);
+            }
+            descendants.push(id);
+        }
+    }
+    None
 }
 
 fn is_intact(copy: &ReplicaStatus) -> bool {

@@ -178,7 +178,10 @@ impl Survey {
                 !tombstones.contains(volume)
                     || self.is_deletion_unconfirmed(**volume, evidence.replicas.iter().copied())
             })
-            .filter_map(|(_, evidence)| self.merge_volume(evidence, &frontends, &witnesses))
+            .filter_map(|(volume, evidence)| {
+                let merged = self.merge_volume(evidence, &frontends, &witnesses)?;
+                Some(SurveyedVolume { is_deleted: tombstones.contains(volume), ..merged })
+            })
             .collect();
         volumes.sort_by(|left, right| {
             (&left.report.name, &left.report.id).cmp(&(&right.report.name, &right.report.id))
@@ -280,7 +283,13 @@ impl Survey {
             listed
                 .filter(|node| !location.nodes.contains(node) && !self.has_listed_replicas(*node)),
         );
-        Some(SurveyedVolume { location, other_nodes, config: Some(config.clone()), report })
+        Some(SurveyedVolume {
+            location,
+            other_nodes,
+            config: Some(config.clone()),
+            report,
+            is_deleted: false,
+        })
     }
 
     /// Lowers the state that a controller reports if members' hosts do not confirm it.
@@ -453,7 +462,13 @@ impl Survey {
             snapshots: Vec::new(),
             events: Vec::new(),
         };
-        SurveyedVolume { location: location.clone(), other_nodes: Vec::new(), config: None, report }
+        SurveyedVolume {
+            location: location.clone(),
+            other_nodes: Vec::new(),
+            config: None,
+            report,
+            is_deleted: false,
+        }
     }
 
     /// Returns every known host, sorted by rack and name.

@@ -14,6 +14,8 @@ pub struct SurveyedVolume {
     pub config: Option<Arc<VolumeConfig>>,
     /// Its `replicas` are in the order of `location.nodes`.
     pub report: VolumeReport,
+    /// A host has its tombstone, which cannot remove its remaining copies.
+    pub is_deleted: bool,
 }
 
 impl SurveyedVolume {

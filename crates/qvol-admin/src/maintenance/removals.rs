@@ -48,6 +48,16 @@ pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
              ok-to-stop {name}`, and stop its node once you need neither"
         )));
     }
+    let has_copy = |it: &&SurveyedVolume| {
+        survey.list_copies(it.location.volume).iter().any(|(host, _)| *host == node)
+    };
+    if let Some(volume) = volumes.iter().filter(|it| it.is_deleted).find(has_copy) {
+        return Err(ApiError::refused(format!(
+            "host {name} has a copy of the deleted volume {}, which a restore may have brought back; \
+             recover or delete it as `qvol status` says",
+            volume.report.name
+        )));
+    }
     let identity = Identity {
         role: Role::Host,
         name: name.clone(),

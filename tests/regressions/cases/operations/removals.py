@@ -5,6 +5,7 @@ import threading
 
 from harness.cluster import is_listening
 from harness.deployment import Deployment, read_store
+from harness.disks import remove_runtime_markers
 from harness.nbd_client import NbdClient
 from harness.processes import start_process
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
@@ -170,6 +171,22 @@ def hosts_of_a_volume_without_a_report():
         lambda: cluster.try_cli("host remove node2", via="node1").returncode == 0, 20
     )
     check_promise(not is_removed, f"node2 was removed with a replica of {name}")
+
+
+@register_case()
+def dead_host_after_power_loss():
+    """The idle volume's other voters wait for node3 until a caller asks for it."""
+    cluster = Deployment(4)
+    cluster.create_volume(size="16MiB")
+    cluster.write_block("node1")
+    cluster.kill_nodes(*cluster.nodes)
+    for node in cluster.nodes.values():
+        remove_runtime_markers(node.state_directory)
+    cluster.start_nodes("node1", "node2", "node4")
+    is_removed = wait_until(
+        lambda: cluster.try_cli("host remove node3", via="node1").returncode == 0, 40
+    )
+    check_promise(is_removed, "the removal of node3 stays refused")
 
 
 @register_case()

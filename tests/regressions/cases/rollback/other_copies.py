@@ -55,6 +55,29 @@ def source_has_corrupt_block():
 
 
 @register_case()
+def recovered_volume_does_not_serve():
+    """Nothing can then tell whether it has a corrupt block."""
+    cluster = Deployment(3)
+    volume_id = cluster.create_volume(size="16MiB")
+    cluster.write_block("node1")
+    cluster.stop_nodes(*cluster.nodes)
+    delete_markers(cluster.nodes["node2"])
+    delete_markers(cluster.nodes["node3"])
+    cluster.start_nodes(*cluster.nodes)
+    name = cluster.recover_volume("--from node1")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("node1", "node3")
+    command = f"volume delete disk --id {volume_id} --without-majority"
+
+    def try_deletion():
+        result = cluster.try_cli(command, via="node2")
+        check_promise(result.returncode != 0, result.text)
+        return name in result.text
+
+    require_condition(try_deletion, 60, "a refusal that names the recovered volume")
+
+
+@register_case()
 def export_of_other_incomplete_snapshot():
     """Two recoveries from different backups give one snapshot id different content."""
     cluster = Deployment(3)

@@ -154,6 +154,31 @@ def missed_deletion_beside_silent_voter():
 
 
 @register_case()
+def missed_deletion_beside_replaced_disk():
+    """node2 no longer has the tombstone, so the copy on node3 stays. It must block no maintenance."""
+    cluster = Deployment(3)
+    cluster.create_volume(size="16MiB")
+    with cluster.connect_at_controller("node3"):
+        pass
+    cluster.kill_nodes("node3")
+    cluster.retry_cli("volume delete disk --force", via="node1")
+    (cluster.directory / "second").mkdir()
+    cluster.retry_cli(f"disk add node2 {cluster.directory}/second", via="node1")
+    cluster.retry_cli("disk remove node2 0", via="node1")
+    cluster.start_nodes("node3")
+    is_leftover = wait_until(
+        lambda: (
+            "leftover_volume" in cluster.list_problem_kinds()
+            and cluster.try_cli("host ok-to-stop node3").returncode == 0
+        ),
+        30,
+    )
+    check_promise(is_leftover, f"status lists {cluster.list_problem_kinds()}")
+    removal = cluster.try_cli("host remove node3")
+    check_promise(removal.returncode != 0, removal.text)
+
+
+@register_case()
 def declaration_by_earlier_release():
     """011c162 does not raise the epoch in `declare-exact`, so the tombstone's is the higher one."""
     cluster, _ = restore_with_earlier_release()

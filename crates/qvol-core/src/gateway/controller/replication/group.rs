@@ -24,6 +24,7 @@ pub(crate) struct Group {
     /// The latest proposed config.
     config: Arc<VolumeConfig>,
     proposed_at: Duration,
+    started_at: Duration,
     /// The latest config on a quorum. `None` until the takeover's own config is.
     committed_config: Option<Arc<VolumeConfig>>,
     /// The members of both configs.
@@ -39,6 +40,7 @@ impl Group {
         let mut group = Self {
             config: Arc::default(),
             proposed_at: now,
+            started_at: now,
             committed_config: None,
             followers: Vec::new(),
             voter_sets: Vec::new(),
@@ -228,7 +230,7 @@ impl Group {
             common_gap = common_gap.start.max(report.complete_index)..common_gap.end.min(gap_end);
         }
         // Its first reply to a new controller can be the last of the three.
-        let is_early = context.get_elapsed(self.proposed_at) < context.settings.failure_timeout;
+        let is_early = context.get_elapsed(self.started_at) < context.settings.failure_timeout;
         let may_answer = |voter: &Follower| {
             voter.is_reachable(context)
                 || (is_early && !voter.is_lost() && voter.get_heard_at().is_none())

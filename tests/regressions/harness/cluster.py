@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import ssl
+import threading
 from pathlib import Path
 
 from .blocks import BLOCK_SIZE, MIB, build_block, find_content, flip_bit
@@ -144,9 +145,12 @@ class Cluster:
         if via:
             seeds = f'seeds = ["{self.nodes[via].peer_address}"]'
             path = path.with_name(f"via-{via}.toml")
-            path.write_text(
+            # Another thread's command may be reading the file.
+            temporary_path = path.with_suffix(f".{threading.get_native_id()}")
+            temporary_path.write_text(
                 re.sub(r"(?m)^seeds = .*$", seeds, self.config_path.read_text())
             )
+            temporary_path.replace(path)
         return [self.program, "--config", path, *command.split()]
 
     def start_cli(self, command, *arguments, **options):

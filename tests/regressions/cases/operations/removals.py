@@ -203,6 +203,7 @@ def status_warns_before_the_last_seed_stops():
 def disk_of_unlisted_volume_without_store():
     """The disk of node2 does not open, and the volume's other two hosts are down."""
     cluster = Deployment(4)
+    require_condition(lambda: "surveyed" not in read_store(), 60, "the first repair")
     cluster.etcd.kill()
     options = "--generate-name --size 1MiB --nodes node2,node3,node4"
     name = cluster.retry_cli(f"volume create job {options}").stdout.strip()

@@ -18,6 +18,8 @@ use crate::{
 };
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
+const RECHECK_COUNT: usize = 3;
+const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// One replica, as its own host reports it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -339,8 +341,8 @@ impl Service {
         })?;
         let volume_id = volume.location.volume;
         let copies = survey.list_copies(volume_id);
-        if let Some(recovered) =
-            find_corrupt_recovery(&survey, volume_id).filter(|_| !copies.is_empty())
+        if !copies.is_empty()
+            && let Some(recovered) = self.confirm_corrupt_recovery(&survey, volume_id).await?
         {
             return Err(ApiError::refused(format!(
                 "cannot delete {selector} without a majority: {recovered} does not serve or has a \
@@ -354,6 +356,22 @@ impl Service {
             copies: describe_copies(&survey, &copies),
             lost_nodes: list_lost_nodes(&survey, volume.list_possible_hosts()),
         })
+    }
+
+    /// As [`find_corrupt_recovery`], but a survey during a handover or a repair is repeated.
+    async fn confirm_corrupt_recovery(
+        &self,
+        survey: &Survey,
+        origin: VolumeId,
+    ) -> ApiResult<Option<String>> {
+        let mut name = find_corrupt_recovery(survey, origin);
+        for _ in 0..RECHECK_COUNT {
+            if name.is_some() {
+                tokio::time::sleep(RECHECK_INTERVAL).await;
+                name = find_corrupt_recovery(&self.cluster.survey_all().await?, origin);
+            }
+        }
+        Ok(name)
     }
 
     /// Covers a volume that neither a host nor the catalog lists: one that is deleted or abandoned

@@ -245,3 +245,29 @@ fn hook_declares_no_reader_of_a_read_only_socket() {
         assert_eq!(output.trim_end(), xml.replace(&root, &expected_export));
     }
 }
+
+#[test]
+fn hook_replaces_no_connected_destination() {
+    let cluster = TestCluster::start(&["--nodes", "3"]);
+    let [root, data, image] = create_disks(&cluster);
+    let _source = start_guest(&cluster, "root", &root);
+    let xml = build_domain(&[root.clone(), data, image]);
+    let build_command = || build_hook_command(&cluster, ["migrate", "begin"], &xml);
+    assert_contains(&run_command(&mut build_command()), &format!("{root}+1"));
+    let uri = cluster.get_uri("node2", &format!("{root}+1"));
+    let destination =
+        cluster.spawn("destination", &mut build_qemu_io_command(&uri, &["sleep 90000"]));
+    wait_until("the destination is connected", || {
+        let volume = cluster.show_volume("root");
+        let mut clients = volume["clients"].as_array().unwrap().iter();
+        clients.any(|it| it["role"] == "successor" && it["is_connected"] == true)
+    });
+    assert_contains(&run_failing_command(&mut build_command()), "volume migrate root --cancel");
+    assert_eq!(cluster.show_volume("root")["fenced_clients"], json!([]));
+
+    drop(destination);
+    wait_until("the destination is disconnected", || {
+        cluster.show_volume("root")["connected_clients"].as_array().unwrap().len() == 1
+    });
+    assert_contains(&run_command(&mut build_command()), &format!("{root}+2"));
+}

@@ -1,9 +1,12 @@
 //! `qvol libvirt-hook`. libvirtd waits for it, so it never calls libvirt.
 
-use std::{io, time::Duration};
+use std::{
+    io, thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail, ensure};
-use qvol_admin::{Client, GuestExport};
+use qvol_admin::{Client, ClientRole, GuestExport};
 use qvol_check::client::query_export;
 
 use super::{
@@ -14,6 +17,9 @@ use crate::{commands::print_text, config::Config, credentials::connect_client};
 
 /// Outlasts a takeover.
 const SOCKET_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a destination that has just exited may still be reported as connected.
+const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The arguments that libvirtd passes. It writes the domain's XML to standard input.
 #[derive(clap::Args)]
@@ -91,6 +97,32 @@ fn is_declared(client: &Client, export: &GuestExport) -> anyhow::Result<bool> {
     Ok(state.successor == Some(export.guest.to_string()))
 }
 
+/// Whether a client with `role` is connected to the volume of `export`.
+fn is_connected(client: &Client, export: &GuestExport, role: ClientRole) -> anyhow::Result<bool> {
+    let volume = client.get_selected_volume(&export.to_selector())?;
+    Ok(volume.clients.iter().any(|it| it.role == role && it.is_connected))
+}
+
+/// A declaration fences the previous destination. libvirt ends that before a retry, so a connected one
+/// belongs to another migration, or is the running guest itself.
+fn check_no_other_destination(client: &Client, export: &GuestExport) -> anyhow::Result<()> {
+    let successor = client.get_version(&export.to_selector())?.successor;
+    if successor.is_none_or(|name| name == export.guest.to_string()) {
+        return Ok(());
+    }
+    let deadline = Instant::now() + DISCONNECTION_TIMEOUT;
+    while is_connected(client, export, ClientRole::Successor)? {
+        ensure!(
+            Instant::now() < deadline,
+            "cannot migrate {0}: the destination of another migration is connected to it. If that \
+             migration has failed, run `qvol volume migrate {0} --cancel`",
+            export.volume_name
+        );
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
 /// An offline migration calls the hook as a live one does, so its copy has the destination's names. Only
 /// that copy has them in its persistent definition while the migration is still declared.
 fn check_cold_start(client: &Client, disks: &[DomainDisk]) -> anyhow::Result<()> {
@@ -117,8 +149,18 @@ fn check_storage_copy(client: &Client, disk: &DomainDisk) -> anyhow::Result<()> 
         );
         return Ok(());
     }
+    // The dead destination of an earlier copy has the same name as a source, and so is declared too.
+    ensure!(
+        is_connected(client, &disk.export, ClientRole::Writer)?,
+        "cannot tell whether the guest already uses {0}, whose writer is not connected. If --xml moves \
+         the guest to that volume, run `qvol volume handover {0}`, and put the printed export name \
+         in that XML. Otherwise repeat the migration after the guest's next I/O on that disk",
+        disk.export.volume_name
+    );
     let remedy = match disk.is_shareable {
-        false => "Add <shareable/> to each qvol disk",
+        false => {
+            "Add <shareable/> to each qvol disk that keeps its volume (never to one that --xml moves)"
+        }
         true => "Give each qvol disk a <serial> and no <alias>",
     };
     ensure!(
@@ -146,6 +188,7 @@ fn declare_migrations(
         {
             continue;
         }
+        check_no_other_destination(client, export)?;
         let destination = client.declare_migration(export)?;
         if destination == *export {
             continue;

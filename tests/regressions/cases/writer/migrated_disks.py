@@ -2,10 +2,16 @@
 
 import re
 
-from cases.writer.libvirt import SUITES, Site, format_migration, mark_shareable
+from cases.writer.libvirt import (
+    SUITES,
+    TCP_ENDPOINT,
+    Site,
+    format_migration,
+    mark_shareable,
+)
 from harness.libvirt import check_file_system
-from harness.processes import create_directory
-from harness.verdicts import check_promise, register_case
+from harness.processes import create_directory, start_process
+from harness.verdicts import check_promise, register_case, require_condition
 
 
 @register_case(*SUITES, timeout=420, core_count=2)
@@ -31,34 +37,72 @@ def option_names_qvol_disk(version):
     site.verify_disk(source)
 
 
+class StorageMove:
+    """Moves a guest with one disk to the volume `copy`."""
+
+    def __init__(self, site):
+        self.site = site
+        site.cluster.run_cli("dev store restore")
+        site.cluster.retry_cli("volume create copy --size 64MiB")
+        self.export = site.cluster.read_json("volume uri copy")["guest_export"]
+        # Only the root disk stays.
+        self.xml = re.sub(
+            r"(?s)</disk>.*</disk>", "</disk>", site.domain_path.read_text()
+        )
+        self.path = create_directory() / "destination.xml"
+        options = f"--live --copy-storage-all --xml {self.path}"
+        self.command = format_migration(site.hosts[1], options)
+
+    def start_source(self, xml):
+        source = self.site.hosts[0]
+        self.site.domain_path.write_text(xml)
+        source.run_virsh(f"create {self.site.domain_path}")
+        source.wait_for_progress()
+        running_xml = source.run_virsh("dumpxml vm --migratable")
+        self.path.write_text(running_xml.replace(source.list_exports()[0], self.export))
+
+    def complete_move(self):
+        source, destination = self.site.hosts
+        source.run_virsh(self.command)
+        destination.wait_for_progress()
+        destination.shut_down_guest()
+        check_file_system(self.site.cluster.get_uri("node3", "copy"))
+
+
 @register_case(timeout=420, core_count=2)
 def destination_has_another_volume():
     """libvirt copies the printed disk. It would skip a shareable one, so the hook refuses that."""
     site = Site("11.3")
-    source, destination = site.hosts
-    site.cluster.run_cli("dev store restore")
-    site.cluster.retry_cli("volume create copy --size 64MiB")
-    export = site.cluster.read_json("volume uri copy")["guest_export"]
-    # Only the root disk stays.
-    xml = re.sub(r"(?s)</disk>.*</disk>", "</disk>", site.domain_path.read_text())
-    path = create_directory() / "destination.xml"
-    command = format_migration(destination, f"--live --copy-storage-all --xml {path}")
-
-    def start_source(xml):
-        site.domain_path.write_text(xml)
-        source.run_virsh(f"create {site.domain_path}")
-        source.wait_for_progress()
-        running_xml = source.run_virsh("dumpxml vm --migratable")
-        path.write_text(running_xml.replace(source.list_exports()[0], export))
-
-    start_source(mark_shareable(xml))
-    source.check_virsh_fails(command, "Remove its <shareable/>")
+    move, source = StorageMove(site), site.hosts[0]
+    move.start_source(mark_shareable(move.xml))
+    source.check_virsh_fails(move.command, "Remove its <shareable/>")
     source.shut_down_guest()
-    start_source(xml)
-    source.run_virsh(command)
-    destination.wait_for_progress()
-    destination.shut_down_guest()
-    check_file_system(site.cluster.get_uri("node3", "copy"))
+    move.start_source(move.xml)
+    move.complete_move()
+
+
+@register_case(timeout=420, core_count=2)
+def move_after_killed_destination():
+    """The dead destination stays the writer of `copy`, under the name that the next one has."""
+    site = Site("11.3", TCP_ENDPOINT)
+    move, cluster, (source, destination) = StorageMove(site), site.cluster, site.hosts
+
+    def list_writer_states():
+        clients = cluster.show_volume("copy")["clients"]
+        return [it["is_connected"] for it in clients if it["role"] == "writer"]
+
+    move.start_source(move.xml)
+    source.run_virsh("migrate-setspeed vm 1")
+    process = start_process(*source.build_virsh_command(move.command))
+    require_condition(list_writer_states, 60, "the copy's first write")
+    destination.kill_qemu()
+    assert process.wait(60) != 0
+    require_condition(lambda: not any(list_writer_states()), 30, "the disconnection")
+    source.run_virsh("migrate-setspeed vm 10000")
+    source.check_virsh_fails(move.command, "qvol volume handover copy")
+    export = cluster.read_json("volume handover copy")["guest_export"]
+    move.path.write_text(move.path.read_text().replace(move.export, export))
+    move.complete_move()
 
 
 @register_case(timeout=300, core_count=2)

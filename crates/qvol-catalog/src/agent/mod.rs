@@ -113,6 +113,10 @@ impl Agent {
     }
 
     pub fn get_health(&self) -> StoreHealth {
-        self.context.io.health.borrow().clone()
+        let io = &self.context.io;
+        let mut health = io.health.borrow().clone();
+        health.since_unix_time =
+            health.since_unix_time.saturating_add_signed(io.clock_step_seconds.get());
+        health
     }
 }

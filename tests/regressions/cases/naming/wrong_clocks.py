@@ -12,7 +12,7 @@ from cases.naming.shared_names import (
 )
 from harness.dev_cluster import DevCluster
 from harness.processes import run_command
-from harness.verdicts import check_promise, register_case, wait_until
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 SHIFTED_CLOCK = """
 #include <dlfcn.h>
@@ -84,3 +84,21 @@ def newer_volume_has_earlier_time():
     cluster.run_cli("dev store restore")
     has_failed = wait_until(lambda: old_client.try_write_block(1) == "EIO", 90)
     check_promise(has_failed, f"the older volume's connection has {has_failed=}")
+
+
+@register_case()
+def store_outage_after_correction():
+    cluster = DevCluster(options="--store etcd")
+    cluster.stop_nodes(*cluster.nodes)
+    offset_path = start_with_wrong_clock(cluster, cluster.nodes)
+    cluster.create_volume()
+    with offset_path.open("r+b") as file:
+        file.write(bytes(8))
+    cluster.run_cli("dev store kill")
+    require_condition(
+        lambda: not cluster.query_json("status")["store"]["is_available"],
+        60,
+        "the outage",
+    )
+    store = cluster.query_json("status")["store"]
+    check_promise(store["state_age_seconds"] < 1800, f"status says {store}")

@@ -35,6 +35,9 @@ pub struct ConnectedClient {
     /// The `HOSTNAME:SOCKET` of a `qvol attach`. A node of 0.3.0 omits it.
     #[serde(default)]
     pub instance: Option<String>,
+    /// The node id of a `qvol attach`. A node of 0.3.0 omits it.
+    #[serde(default)]
+    pub frontend_id: Option<String>,
 }
 
 impl From<&Credentials> for CertificateReport {
@@ -45,6 +48,9 @@ impl From<&Credentials> for CertificateReport {
                 || !peer.trusted_authorities.is_empty()
         });
         let clients = clients.map(|peer| ConnectedClient {
+            frontend_id: (peer.instance.as_deref())
+                .and_then(|instance| peer.identity.get_node_id(Some(instance)).ok())
+                .map(|id| id.to_string()),
             role: peer.identity.role.to_string(),
             name: peer.identity.name,
             address: peer.address.to_string(),

@@ -1,6 +1,13 @@
 //! Replaces the CA in steps, each of which waits for the hosts and clients that it would lock out.
 
-use std::{cell::LazyCell, collections::BTreeSet, fs, net::IpAddr, path::PathBuf};
+use std::{
+    cell::{Cell, LazyCell},
+    collections::BTreeSet,
+    fs,
+    net::IpAddr,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
@@ -17,6 +24,8 @@ use crate::{
 };
 
 const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----";
+/// Outlasts the session of a dead frontend, whose clients count as connected until it expires.
+const SESSION_EXPIRY_DELAY: Duration = Duration::from_secs(8);
 
 #[derive(clap::Args)]
 pub struct RotationArgs {
@@ -113,11 +122,16 @@ impl RotationArgs {
         if self.force {
             return Ok(());
         }
+        let last_blocked_at = Cell::new(Instant::now());
         wait_until_unblocked("--force locks them out instead", || {
             let reports = collect_reports(config)
                 .context("cannot list the connected clients; --force rotates without that")?;
             let mut blockers = list_absent_clients(config, &reports)
                 .context("cannot list the volumes' clients; --force rotates without that")?;
+            // A host of 0.3.0 names no instance, so only `is_connected` shows a frontend's absence.
+            let has_unnamed_frontend = (reports.iter().flat_map(|(_, report)| report))
+                .flat_map(|report| &report.clients)
+                .any(|peer| peer.instance.is_none() && peer.role != Role::NbdClient.as_str());
             for (host, report) in reports {
                 let Some(report) = report else {
                     blockers.push(format!("host {host} does not answer: start it"));
@@ -149,10 +163,30 @@ impl RotationArgs {
                     ));
                 }
             }
+            if !blockers.is_empty() {
+                last_blocked_at.set(Instant::now());
+            } else if has_unnamed_frontend && last_blocked_at.get().elapsed() < SESSION_EXPIRY_DELAY
+            {
+                blockers.push(format!(
+                    "hosts of 0.3.0 need {SESSION_EXPIRY_DELAY:?} to notice a stopped `qvol attach`"
+                ));
+            }
             blockers.sort();
             blockers.dedup();
             Ok(blockers)
         })
+    }
+}
+
+/// Returns what ends the wait for a client with `role` that has exited. A handover fences the writer,
+/// and so suits no other role.
+fn describe_remedy(role: ClientRole, volume_name: &str) -> String {
+    match role {
+        ClientRole::Writer => format!("run `qvol volume handover {volume_name}`"),
+        ClientRole::Successor => format!("run `qvol volume migrate {volume_name} --cancel`"),
+        ClientRole::Reader | ClientRole::Fenced => {
+            "pass --force once only ended clients are listed".into()
+        }
     }
 }
 
@@ -161,13 +195,13 @@ fn find_absent_frontend<'a>(
     client: &'a ClientReport,
     reports: &[(String, Option<CertificateReport>)],
 ) -> Option<&'a str> {
-    // A frontend that no host has heard from has only its id.
+    // A frontend of 0.3.0, or one that no host has heard from, has only its id.
     let frontend = (client.host.as_deref())
         .filter(|it| it.contains(':') || it.parse::<NodeId>().is_ok_and(|id| id.is_frontend()))?;
     let is_guest = client.id.parse::<ClientId>().is_ok_and(|id| id.is_guest());
     let mut peers = reports.iter().flat_map(|(_, report)| report).flat_map(|it| &it.clients);
     let is_reported = peers.any(|peer| match &peer.instance {
-        Some(instance) => instance == frontend,
+        Some(instance) => instance == frontend || peer.frontend_id.as_deref() == Some(frontend),
         // A host of 0.3.0 names no instance.
         None => client.is_connected && peer.role != Role::NbdClient.as_str(),
     });
@@ -188,10 +222,11 @@ fn list_absent_clients(
     for volume in connect_client(config)?.list_volumes()? {
         let name = &volume.name;
         for client in volume.clients.iter().filter(|client| client.role != ClientRole::Fenced) {
+            let remedy = describe_remedy(client.role, name);
             if let Some(frontend) = find_absent_frontend(client, reports) {
                 blockers.push(format!(
                     "`qvol attach` {frontend} serves {name}, and is not connected: start it with a new \
-                     certificate or, if its client has ended, run `qvol volume handover {name}`"
+                     certificate or, if its client has ended, {remedy}"
                 ));
             }
             let (Ok(ClientId { peer: Peer::Address(address), .. }), Some(host)) =
@@ -206,7 +241,7 @@ fn list_absent_clients(
             if !(client.is_connected && (is_reported || may_lack_certificate)) {
                 blockers.push(format!(
                     "{} uses {name}, and is not connected to {host}: restart it with a new \
-                     certificate or, if it has ended, run `qvol volume handover {name}`",
+                     certificate or, if it has ended, {remedy}",
                     client.id
                 ));
             }

@@ -1,7 +1,7 @@
 """A CA rotation keeps waiting for a TLS guest or a frontend while that is disconnected."""
 
 from harness.deployment import Deployment
-from harness.processes import read_log, run_command
+from harness.processes import get_program, read_log, run_command
 from harness.qemu import Qemu
 from harness.verdicts import check_promise, register_case, require_condition
 
@@ -57,3 +57,79 @@ def node_of_idle_guest_restarts():
     guest.kill_process()
     cluster.run_cli("volume handover disk")
     assert activate.wait(30) == 0
+
+
+def issue_certificate(cluster, name):
+    directory = cluster.directory / name
+    cluster.run_cli(
+        f"cert issue frontend {name} --all-tenants --output-directory {directory}"
+    )
+    return directory
+
+
+def start_frontend(cluster, name, *options):
+    directory = issue_certificate(cluster, name)
+    return cluster.start_frontend(name, "--credentials", directory, *options)
+
+
+def prepare_rotation(cluster):
+    cluster.run_cli("cert rotate-ca prepare")
+    for host in cluster.nodes:
+        cluster.join_host(host)
+
+
+@register_case()
+def frontend_of_earlier_release():
+    """It sends no status, so a volume's report has only its id."""
+    cluster = Deployment()
+    cluster.create_volume()
+    directory = issue_certificate(cluster, "hv1")
+    cluster.program = get_program("QVOL_011C162")
+    path, _ = cluster.start_frontend("hv1", "--credentials", directory)
+    cluster.program = get_program()
+    guest = Qemu(cluster.get_qemu_arguments(f"--socket {path}"))
+    guest.complete_io("aio_write 0 4k")
+    prepare_rotation(cluster)
+    issue_certificate(cluster, "hv1")
+    activate = cluster.start_cli("cert rotate-ca activate", log_name="activate")
+    assert activate.wait(60) == 0
+
+
+@register_case()
+def frontend_is_killed_beside_nodes_of_earlier_release():
+    """They name no instance, and another frontend stays connected."""
+    cluster = Deployment(program="QVOL_011C162")
+    cluster.program = get_program()
+    cluster.create_volume()
+    path, frontend = start_frontend(cluster, "hv1")
+    guest = Qemu(cluster.get_qemu_arguments(f"--socket {path}"))
+    guest.complete_io("aio_write 0 4k")
+    prepare_rotation(cluster)
+    start_frontend(cluster, "hv2")
+    activate = cluster.start_cli("cert rotate-ca activate", log_name="activate")
+    wait_for_blocker(activate, '"hv1"')
+    frontend.kill()
+    wait_for_blocker(activate, "serves disk, and is not connected")
+
+
+@register_case()
+def reader_ends_after_its_frontend():
+    """A handover would fence the running writer."""
+    cluster = Deployment()
+    cluster.create_volume()
+    writer = Qemu(
+        cluster.get_qemu_arguments(f"--socket {cluster.nodes['node1'].nbd_socket}")
+    )
+    writer.complete_io("aio_write 0 4k")
+    path, frontend = start_frontend(cluster, "hv1", "--read-only")
+    arguments = cluster.get_qemu_arguments(f"--socket {path}")
+    arguments[1] += ",read-only=on"
+    reader = Qemu(arguments)
+    reader.complete_io("aio_read 0 4k")
+    frontend.kill()
+    frontend.wait()
+    reader.kill_process()
+    prepare_rotation(cluster)
+    activate = cluster.start_cli("cert rotate-ca activate", log_name="activate")
+    wait_for_blocker(activate, "serves disk, and is not connected")
+    check_promise("handover" not in read_log("activate"), read_log("activate"))

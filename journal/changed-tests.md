@@ -217,7 +217,7 @@ The changes that are not listed only follow a new signature, share set-up, give 
 | `frame_memory` | The limit is 45 times the frame, not 40. A `realloc` counts only its new size, not both | Right | Eased twice. The limit rose in the commit that [caps reserved lengths](bugs/frame-allocates-640-mib.md), and `docs/wire.md` followed. Stricter in its new cap of 160 MiB for whole frames, and in lists that claim a huge length |
 | `a_slow_majority_appends_…`, a new scenario | It required 10 s for 330 s. It now requires that for 200 s, and 60 s for another 200 s, in which 10 s is an expected failure | Right | Eased, and [the bug is open](bugs/slow-disk-admits-nothing-for-minutes.md). A failure of the first two limits has another message, and still fails it |
 | `lose_write_below_the_commit_index`, a set-up in the simulator | It runs 500 ms more before it requires that no replica is stale | Right | The timing is eased: [the fix](bugs/reverted-machine-beats-voter-without-stamp.md) delays that resync. The assertions are the same |
-| `disk_that_another_host_has_opened_…` | Disk 1 may have 2 to 4 of the 4 replicas, not exactly 2 | Wrong: a rebuild on disk 1 is allowed | As strict on removals, the tables' backups and the data. Eased for disk 0: if it lost its replicas in the swap, their rebuild would pass |
+| `disk_that_another_host_has_opened_…` | Disk 1 may have 2 to 4 of the 4 replicas, not exactly 2 | Wrong: a rebuild on disk 1 is allowed | As strict on removals, the tables' backups and the data. Eased for disk 0: if it lost its replicas in the swap, their rebuild would pass. After this review, it again requires exactly 2, and node3 is down during the swaps |
 | `exact_backups.copies_and_links_of_base` | The base is renamed for the refusal | Wrong: it required a refusal beside the original file | As strict. `hard_links_to_base` covers the success beside links. No case has an intact copy beside the original |
 | The audit's `pause_process` | A pause counts once no thread runs or sleeps | Wrong: [it counted before SIGSTOP acted](bugs/audit-counts-pause-too-early.md) | As strict. The checker is the same |
 | The audit's `retry_on_map_error` | `read_roots` makes up to 20 attempts, also after cut JSON | Wrong: [it raced with a checkpoint](bugs/audit-misreads-checkpoint.md) | As strict. Lasting damage fails every attempt |

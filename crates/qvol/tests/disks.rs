@@ -152,6 +152,8 @@ fn disk_that_another_host_has_opened_does_not_carry_its_removals() {
     cluster.run(&["disk", "remove", "node2", "1"]);
     let read_backup = |directory: &Path| read_table(&directory.join("disks.json")).unwrap();
     let backup = read_backup(&own[0]);
+    // A controller there could propose to rebuild the missing replicas on disk 1.
+    cluster.control_nodes("kill", &["node3"]);
     for directory in [&other[0], &own[0]] {
         cluster.control_nodes("stop", &["node1", "node2"]);
         let temporary_path = own[0].with_extension("moved");
@@ -163,11 +165,8 @@ fn disk_that_another_host_has_opened_does_not_carry_its_removals() {
         std::thread::sleep(std::time::Duration::from_millis(500));
         assert_eq!(read_backup(directory), backup);
     }
-    // The replicas of disk 0 were missing, so a controller may have rebuilt them on disk 1.
-    wait_until("both disks are up, and disk 1 has kept its replicas", || {
-        let disks = list_disks(&cluster);
-        (2..=4).any(|count| disks == [format!("0 up {}", 4 - count), format!("1 up {count}")])
-    });
+    cluster.control_nodes("start", &["node3"]);
+    wait_for_disks(&cluster, &["0 up 2", "1 up 2"]);
     check_data(&cluster);
 }
 

@@ -1,0 +1,31 @@
+"""A restored copy that stays beside one tombstone can be recovered while its third voter is dead."""
+
+import time
+
+from harness.dev_cluster import DevCluster
+from harness.disks import remove_runtime_markers, revert_snapshot, take_snapshot
+from harness.verdicts import check_promise, register_case
+
+
+@register_case()
+def third_voter_is_dead():
+    """node3 has the tombstone."""
+    cluster = DevCluster(5)
+    volume_id = cluster.create_volume(size="16MiB")
+    cluster.write_block("node1")
+    node = cluster.nodes["node1"]
+    cluster.stop_nodes("node1")
+    copies = take_snapshot(node.data_directory)
+    cluster.start_nodes("node1")
+    cluster.wait_until_healthy()
+    cluster.retry_cli("volume delete disk")
+    time.sleep(3)
+    cluster.stop_nodes("node1", "node2")
+    revert_snapshot(copies)
+    remove_runtime_markers(node.state_directory)
+    for marker_path in list(node.state_directory.rglob("*.marker")):
+        marker_path.unlink()
+    cluster.start_nodes("node1")
+    time.sleep(13)
+    result = cluster.try_recover_volume(f"--id {volume_id} --from node1")
+    check_promise(result.returncode == 0, result.text)

@@ -232,6 +232,8 @@ fn a_kill_after_execve_loses_no_write() {
     let (cluster, node) = start_cluster();
     let mut client = RawClient::open(&node, Transport::Unix, "disk");
     client.write_block(0, 7);
+    // The write moves the controller, and a reload is refused until every member has answered that.
+    cluster.wait_until_healthy("disk");
     let (path, binary) = (cluster.get_directory().join("killed"), env!("CARGO_BIN_EXE_qvol"));
     let script = format!(
         "#!/bin/sh\ncase \"$*\" in *--check-restart*) exec {binary} \"$@\";; esac\nkill -9 $$\n"

@@ -136,6 +136,8 @@ def missed_deletion_beside_silent_voter():
     cluster.kill_nodes("node3")
     cluster.retry_cli("volume delete disk --force", via="node1")
     cluster.kill_nodes("node2")
+    # A config of the deleting controller may still be queued for node3, which would then obey it.
+    cluster.restart_nodes("node1")
     cluster.start_nodes("node3")
 
     def find_action():
@@ -165,6 +167,8 @@ def missed_deletion_beside_replaced_disk():
     (cluster.directory / "second").mkdir()
     cluster.retry_cli(f"disk add node2 {cluster.directory}/second", via="node1")
     cluster.retry_cli("disk remove node2 0", via="node1")
+    # As above, this drops what node1 has queued for node3.
+    cluster.restart_nodes("node1")
     cluster.start_nodes("node3")
     is_leftover = wait_until(
         lambda: (

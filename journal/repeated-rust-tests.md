@@ -10,16 +10,22 @@ its threads for up to 100 or 200 ms, with `PTRACE_SEIZE` and `PTRACE_INTERRUPT`.
 
 | Runs | Count | Failures |
 |---|---|---|
-| Under load alone | 5,896 | 0 |
-| With late threads | 4,458 | 15 |
+| Under load alone | 6,014 | 0 |
+| With late threads | 4,765 | 16 |
 
 They cover 629 tests. Each of the 284 integration tests of `qvol` ran at least 4 times, so a failure in 1 of 100 runs can remain.
 
 | Failures | Tests | Cause |
 |---|---|---|
 | 3 | One each of `discovery`, `markers` and `faults/host_disk` | [A kill returned before the node's sockets were closed](bugs/start-after-kill-finds-old-sockets.md). Fixed |
+| 1 | `restarts::a_kill_after_execve_loses_no_write` | Its write moved the controller, and its reload came before one member had answered that. The refusal was right. The test now waits for a healthy volume |
 | 10 | Three of `access`, one of `node_process`, one of `links::tests::network_faults` | The method: a held thread's `epoll_wait` or `recv` gets EINTR, which these tests do not expect. `node_process` discards the error, so its cause is inferred |
 | 2 | `partitions::majority_side_serves_…` and `partial_partitions_cause_no_takeover_loop` | They counted 2 takeovers and allow 1. Probably the method, because a controller that is held for 200 ms may be replaced. Not traced, and unchanged |
+
+**Regression cases.** The same loop ran new cases and a sample of old ones on the debug build, with 380 passes of 77 cases. Apart from mistakes in the loop's own set-up,
+one run failed, without late threads: in `undone_deletions.missed_deletion_beside_silent_voter`, the host that had missed the delete removed its copy 1 s after its start, so status had nothing to report.
+The delete was committed, so nothing was lost. The host had started 0.1 s after it, and probably got a config that was still queued, after which it obeys that controller's deletion.
+That is unproven: 101 runs that aimed at this window did not repeat it. This case and `missed_deletion_beside_replaced_disk` now restart the controller's node first, which drops its queues.
 
 **By reading.** Two tests of `ok-to-stop` changed their scripted fleet from a spinning thread, which had to run within the 1.8 s of the rechecks. The fleet now makes the
 change in the call that the thread waited for. Neither had failed.

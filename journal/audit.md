@@ -505,4 +505,9 @@ Both had deleted their directories, which a run does only after its record has p
 18 jobs ran at once on 32 cores, at a load average of about 170, so the planned 20 seeds were stopped after 23 of their 80 jobs. 21 passed, and none reported wrong data. The other two were not rerun or traced:
 
 - Seed 204, job 3: a neighbour's large write waited 11.3 s across a node's kill and restart.
-- Seed 207, job 0: the audit's own reader found no layout in a checkpoint, in its first scenario, `restore_replica_files`.
+- Seed 207, job 0: the audit's own reader found no layout in a checkpoint, in its first scenario, `restore_replica_files`. It [now reads again](bugs/audit-misreads-checkpoint.md).
+
+## Seeds 301 to 320
+
+Three jobs ran at once, beside other work at a load average of 60 to 190 on 32 cores. Seeds 301 to 316 ran on 5fcbc93c, and the others on the build of 23945547.
+79 of the 80 jobs passed, and the longest stall was 7.8 s. Seed 308, job 1, reported a read without a majority, which was [the audit's own mistake](bugs/audit-counts-pause-too-early.md).

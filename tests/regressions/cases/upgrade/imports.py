@@ -285,6 +285,34 @@ def block_files_vanish_after_the_start(variant):
     check_promise(label == "data", f"with the files back, a read gave {label!r}")
 
 
+@register_case()
+def replica_that_stopped_at_a_corrupt_block_keeps_its_turn():
+    """Space is short, and the first host leaves. The last replica must keep its old files."""
+    settings, index = {"wal_size": "4MiB", "replace_delay": "10s"}, 16000
+    cluster = DevCluster(3, settings, program="QVOL_0_2_0")
+    cluster.create_volume(size="64MiB")
+    cluster.fill_volume("node1", 64)
+    cluster.write_block("node1", index=index)
+    time.sleep(4)
+    cluster.stop_nodes(*cluster.nodes)
+    cluster.edit_config(r"(?m)^wal_size = .*$", r'\g<0>\ncapacity = "82MiB"')
+    cluster.program, order = get_program(), sort_by_import_turn(cluster)
+    paths = [cluster.find_block(name, index=index)[0] for name in order]
+    for path in paths:
+        overwrite_file(path, index * BLOCK_SIZE, b"x" * BLOCK_SIZE)
+    cluster.start_nodes(*order)
+    time.sleep(8)
+    cluster.stop_nodes(order[0])
+    time.sleep(20)
+    cluster.stop_nodes(*order[1:])
+    for path in paths:
+        if path.exists():
+            overwrite_file(path, index * BLOCK_SIZE, build_block("data", index))
+    cluster.start_nodes(*order)
+    label = cluster.try_read_label(order[0], index=index)
+    check_promise(label == "data", f"with the block back, a read gave {label!r}")
+
+
 @register_case("ext4", "xfs", core_count=2)
 def disks_are_90_percent_full(file_system):
     cluster = DevCluster(

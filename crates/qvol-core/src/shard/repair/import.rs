@@ -49,6 +49,8 @@ pub(crate) struct ReplicaImport {
     retry_at: Duration,
     /// The block at which the last chunk failed, for a reason that the next attempt may find again.
     failed_block: Option<u64>,
+    /// `failed_block` is corrupt, and is imported once this replica has the turn.
+    is_waiting_for_turn: bool,
     compared_block: u64,
     /// A peer that is not complete through this index may lack any block, so it proves nothing.
     required_index: Option<LogIndex>,
@@ -155,7 +157,7 @@ impl Replica {
     pub fn holds_import_turn(&self, disk: &Disk<impl Storage>) -> bool {
         self.is_intact()
             && match disk.storage.get_import_progress(self.id) {
-                Some(_) => self.import.failed_block.is_none(),
+                Some(_) => self.import.failed_block.is_none() || self.import.is_waiting_for_turn,
                 None => self.record.needs_import_comparison,
             }
     }
@@ -226,6 +228,7 @@ impl Replica {
     fn postpone_import(&mut self, context: &Context, failed_block: Option<u64>) {
         (self.import.retry_at, self.import.failed_block) =
             (context.now + RETRY_DELAY, failed_block);
+        self.import.is_waiting_for_turn = false;
     }
 
     fn set_import_comparison(&mut self, disk: &mut Disk<impl Storage>, is_needed: bool) {
@@ -398,12 +401,16 @@ impl Importer {
                 let has_turn = replica.has_import_turn(context);
                 let must_wait =
                     |run: &BlockRun| run.is_unreadable() || (run.is_corrupt() && !has_turn);
+                let mut is_waiting_for_turn = false;
                 if let Some(index) = runs.iter().position(must_wait) {
+                    is_waiting_for_turn = !runs[index].is_unreadable();
                     next_block = runs[index].first_block;
                     runs.truncate(index);
                 }
                 if next_block == first_block {
-                    return replica.postpone_import(context, Some(first_block));
+                    replica.postpone_import(context, Some(first_block));
+                    replica.import.is_waiting_for_turn = is_waiting_for_turn;
+                    return;
                 }
                 replica.record_unconfirmed_blocks(disk, &runs);
                 replica.set_import_comparison(disk, true);

@@ -10,7 +10,7 @@
 The frontend repeats the writes, which then pass the usual check of space, or get `ENOSPC`. No message or format changed.
 
 The cut is safe because the old controller ends in the same step, and only if the promises' newest config is of its epoch. No other controller has then committed anything, and no replica has applied more.
-An entry that was checked against the full member is recovered as before, or it could be aborted forever.
+An entry that the full member has [accepted](crash-beside-two-full-members-blocks-volumes.md) is recovered as before, or it could be aborted forever.
 
 **Check.** In a build that aborted on every eighth entry, 525 seeds with snapshots or rate limits made 353 aborts. 480 passed, and 45 stopped only at the check for takeovers without a fault.
 

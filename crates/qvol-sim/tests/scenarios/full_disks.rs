@@ -234,6 +234,33 @@ fn an_aborted_entry_stays_aborted_although_a_majority_has_it() {
     check_abort(|cluster| cluster.cut_power(B), true);
 }
 
+/// The full A accepts the overwrite of Y, and forms its quorum with B. The full C lacks the block.
+#[test]
+fn a_controller_aborts_the_entry_that_only_one_of_two_full_members_accepted() {
+    run_scenario_with(build_engine_options(), |cluster| {
+        let client = cluster.attach_writer(A);
+        cluster.write(client, X);
+        cluster.run_for(from_millis(1000));
+        fill_disks(cluster, &[C]);
+        let conditions =
+            DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
+        cluster.set_disk_conditions(C, conditions);
+        let old_value = cluster.write(client, Y);
+        cluster.run_for(from_millis(1000));
+        fill_disks(cluster, &[A]);
+        cluster.intercept(Action::Drop, ANY, &[B], match_request!(Append { .. }));
+        let write = cluster.start_write(client, Y);
+        cluster.check_blocked(write, from_millis(20));
+        cluster.cut_power(B);
+        cluster.run_for(from_millis(3000));
+        assert_eq!(cluster.read_via(D, Y), old_value);
+        check_no_space(cluster, write);
+        cluster.restore_all();
+        cluster.restart(C);
+        assert_eq!(cluster.read(client, Y), old_value);
+    });
+}
+
 #[test]
 fn a_short_shortage_fails_no_write() {
     run_scenario(|cluster| {

@@ -285,13 +285,16 @@ impl Check {
         context: &mut Context,
         replication: &Replication,
         write: &Write,
+        excluded_members: &mut Vec<Member>,
     ) -> SpaceVerdict {
         poll_full_members(context, replication, |context, follower| {
             let (member, blocks) = (follower.get_member(), write.get_blocks());
-            match follower.get_report().is_some_and(|report| report.accepts_overwrites) {
+            let result = match follower.get_report().is_some_and(|it| it.accepts_overwrites) {
                 true => self.poll_member(context, replication, member, blocks, Allocation::Data),
                 false => Some(false),
-            }
+            };
+            excluded_members.extend((result != Some(true)).then_some(member));
+            result
         })
     }
 }
@@ -305,7 +308,7 @@ fn has_all_live_blocks(context: &Context, group: &Group, follower: &Follower) ->
 }
 
 /// A member with a stalled disk counts as absent. A full one also reports a stall for each entry that it refuses.
-fn is_available(context: &Context, follower: &Follower) -> bool {
+pub(super) fn is_available(context: &Context, follower: &Follower) -> bool {
     follower.accepts_new_data(context) || (follower.is_full() && follower.is_reachable(context))
 }
 
@@ -356,7 +359,8 @@ impl SpaceChecks {
         self.checks.clear();
     }
 
-    /// Starts or continues the check of the queued write `number`.
+    /// Starts or continues the check of the queued write `number`. `excluded_members` gets the full
+    /// members that were asked about its data and have not accepted it.
     pub fn check_write(
         &mut self,
         context: &mut Context,
@@ -364,6 +368,7 @@ impl SpaceChecks {
         confirmations: &mut Confirmations,
         number: u64,
         write: &Write,
+        excluded_members: &mut Vec<Member>,
     ) -> SpaceVerdict {
         let group = replication.get_group();
         let check = self.checks.remove(&number);
@@ -374,7 +379,7 @@ impl SpaceChecks {
         let mut verdict = if write.is_zeroing() {
             check.check_zeroing(context, replication, confirmations, write)
         } else {
-            check.check_data(context, replication, write)
+            check.check_data(context, replication, write, excluded_members)
         };
         if verdict == SpaceVerdict::Refuse
             && context.get_elapsed(*self.blocked_since.get_or_insert(context.now)) < SPACE_TIMEOUT

@@ -212,12 +212,14 @@ impl Writes {
                 waiting.push((number, write));
             } else {
                 let size_bytes = config.size_bytes;
+                let mut excluded_members = Vec::new();
                 let verdict = self.space_checks.check_write(
                     context,
                     replication,
                     confirmations,
                     number,
                     &write,
+                    &mut excluded_members,
                 );
                 let operation = match write {
                     _ if verdict == SpaceVerdict::Wait => {
@@ -251,6 +253,7 @@ impl Writes {
                     }
                 };
                 self.append_operation(context, replication, reads, number, operation);
+                replication.record_excluded_members(excluded_members);
             }
         }
         waiting.into_iter().rev().for_each(|write| self.queued.push_front(write));

@@ -4,19 +4,25 @@
 //! the entries' own controller knows that they are not. So it takes over itself, with a cut at its commit
 //! index, and the frontend repeats the writes. See `journal/bugs/crash-beside-full-member-blocks-live-controller.md`.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::Replication;
-use crate::{LogIndex, ReplicaReport, context::Context, gateway::candidate::Takeover};
+use crate::{
+    LogIndex, Member, ReplicaReport,
+    context::Context,
+    gateway::{candidate::Takeover, controller::space_checks::is_available},
+};
 
 /// How much longer the controller claims progress, so that its takeover precedes any other.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Aborts {
-    /// The last entry with data that no full member was asked about. Aborting a checked one could
-    /// repeat forever, because its write would pass the check again.
+    /// The last entry with data that no full member was asked about. Aborting one that an available
+    /// quorum has accepted could repeat forever, because its write would pass the check again.
     unchecked_index: LogIndex,
+    /// For each set of full members, the last entry that was admitted without their acceptance.
+    excluded_indexes: BTreeMap<Vec<Member>, LogIndex>,
     /// The last entry when a full member last refused one.
     refused_index: LogIndex,
 }
@@ -29,6 +35,21 @@ impl Replication {
         }
     }
 
+    /// Follows the append of an entry that the full `members` have not accepted, although a quorum has.
+    pub fn record_excluded_members(&mut self, members: Vec<Member>) {
+        if !members.is_empty() {
+            let commit_index = self.log.get_commit_index();
+            self.aborts.excluded_indexes.retain(|_, index| *index > commit_index);
+            self.aborts.excluded_indexes.insert(members, self.log.get_last_index());
+        }
+    }
+
+    /// Lists the excluded members of the uncommitted entries.
+    fn list_excluded_members(&self) -> impl Iterator<Item = &Vec<Member>> {
+        let indexes = self.aborts.excluded_indexes.iter();
+        indexes.filter(|(_, index)| **index > self.log.get_commit_index()).map(|it| it.0)
+    }
+
     pub(super) fn record_refusal(&mut self, report: &ReplicaReport) {
         if report.is_full && report.is_stalled {
             self.aborts.refused_index = self.log.get_last_index();
@@ -39,20 +60,34 @@ impl Replication {
         self.log.get_commit_index() < self.aborts.unchecked_index
     }
 
+    /// Whether an entry has lost the quorum that accepted it. Its repeated write needs another one.
+    fn needs_excluded_member(&self, context: &Context) -> bool {
+        self.list_excluded_members().any(|members| {
+            !self
+                .group
+                .has_quorum(|it| is_available(context, it) && !members.contains(&it.get_member()))
+        })
+    }
+
+    fn has_abortable_entries(&self) -> bool {
+        self.has_unchecked_entries() || self.list_excluded_members().next().is_some()
+    }
+
     fn has_refused_entries(&self) -> bool {
-        self.has_unchecked_entries() && self.log.get_commit_index() < self.aborts.refused_index
+        self.has_abortable_entries() && self.log.get_commit_index() < self.aborts.refused_index
     }
 
     /// Whether this node should take over again, to abort the uncommitted entries.
     pub fn needs_abort(&self, context: &Context) -> bool {
         self.has_refused_entries()
+            && (self.has_unchecked_entries() || self.needs_excluded_member(context))
             && self.group.is_space_short(context)
             && self.group.has_quorum(|follower| follower.is_reachable(context))
     }
 
     /// Returns how much later than usual a commit may be before the controller has no progress.
     pub(super) fn get_abort_delay(&self, context: &Context) -> Duration {
-        let may_abort = self.has_unchecked_entries() && self.group.is_space_short(context);
+        let may_abort = self.has_abortable_entries() && self.group.is_space_short(context);
         if may_abort { ABORT_TIMEOUT } else { Duration::ZERO }
     }
 

@@ -254,6 +254,9 @@ impl Gateway {
     /// Each `attempt` asks the next possible successor.
     pub(super) fn hand_over_controller(&mut self, volume: VolumeId, attempt: usize) {
         let Some(controller) = self.controllers.get(&volume) else { return };
+        if controller.must_delay_handover(&self.context) {
+            return;
+        }
         let successors = controller.list_successors(&self.context);
         if let Some(node) = successors.get(attempt % successors.len().max(1)) {
             self.context.send(*node, Message::TakeOver(controller.get_config().clone()));

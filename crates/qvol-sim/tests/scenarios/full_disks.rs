@@ -261,6 +261,30 @@ fn a_controller_aborts_the_entry_that_only_one_of_two_full_members_accepted() {
     });
 }
 
+/// A exits before its replica gets an entry of the successor, and the full C cannot store one.
+#[test]
+fn a_stopping_controller_beside_a_full_member_leaves_no_entry_to_recover() {
+    run_scenario_with(build_engine_options(), |cluster| {
+        cluster.set_preferred_controller(F, A);
+        let client = cluster.attach_writer(F);
+        cluster.wait_for_controller(A);
+        fill_disks(cluster, &[C]);
+        let conditions =
+            DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
+        cluster.set_disk_conditions(C, conditions);
+        cluster.intercept(Action::Drop, &[B, C], &[A], match_request!(Append { .. }));
+        let value = cluster.write(client, Y);
+        let write = cluster.start_write(client, Z);
+        cluster.shut_down(A);
+        cluster.run_for(from_millis(3000));
+        assert_eq!(cluster.read_via(D, Y), value);
+        cluster.read_via(D, Z);
+        cluster.wait_for_outcome(write);
+        cluster.restore_all();
+        cluster.restart(C);
+    });
+}
+
 #[test]
 fn a_short_shortage_fails_no_write() {
     run_scenario(|cluster| {

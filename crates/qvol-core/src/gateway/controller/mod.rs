@@ -195,6 +195,25 @@ impl Controller {
         followers.iter().map(|follower| follower.get_member().node).collect()
     }
 
+    /// Whether no write gets an index, because this node is about to exit. A successor would have to store
+    /// each entry in flight on the full member.
+    fn is_draining(&self, context: &Context) -> bool {
+        context.is_stopping
+            && !context.is_restarting
+            && self.is_serving()
+            && self.get_followers().iter().any(Follower::is_full)
+            && !self.list_successors(context).is_empty()
+    }
+
+    /// Whether it drains, and no quorum has reported yet that the last entry is committed.
+    pub fn must_delay_handover(&self, context: &Context) -> bool {
+        let last_index = self.replication.get_log().get_last_index();
+        let has_commit = |follower: &Follower| {
+            follower.get_report().is_some_and(|it| it.commit_index >= last_index)
+        };
+        self.is_draining(context) && !self.replication.get_group().has_quorum(has_commit)
+    }
+
     /// Whether entries wait for a member's credit.
     pub fn is_buffering(&self) -> bool {
         self.get_followers().iter().any(Follower::is_buffering)
@@ -542,12 +561,14 @@ impl Controller {
         }
         // A queued discard of holes waits for its round.
         self.confirmations.finish_rounds(context, self.replication.get_group());
-        self.writes.admit_writes(
-            context,
-            &mut self.replication,
-            &mut self.reads,
-            &mut self.confirmations,
-        );
+        if !self.is_draining(context) {
+            self.writes.admit_writes(
+                context,
+                &mut self.replication,
+                &mut self.reads,
+                &mut self.confirmations,
+            );
+        }
         self.confirmations.flush(context, &self.replication);
         let read_deadline = (!self.reads.is_empty()).then(|| self.advance_reads(context)).flatten();
         self.send_write_replies(context);

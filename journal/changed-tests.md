@@ -232,3 +232,13 @@ The changes that are not listed only follow a new signature, share set-up, give 
 | `failed_export_writes.each_write_fails`, `block_files_vanish_after_the_start.emptied_short`, `largest_catalog_…` | They also check the labels and that a write failed, a read without the last replica, and the page's decoding | Right | Stricter |
 | `generated_name_under_a_quota_without_store`, `rollback_while_holder_crashes.machine_without_client_or_delay`, `second_defect_beside_unreadable_sector.flipped`, `guest_dies_with_its_frontend.reboot` | No longer expected failures, with the same bodies | Right | Stricter |
 | `hosts_of_a_volume_without_a_report`, `slow_disk_is_not_hung`, `restored_listing_is_removed_although_all_its_hosts_restart` | New expected failures | None | Each is a new test. The second shows its bug in about half of its runs, and a run that misses it does not fail |
+
+These changed after that review, and only their authors have judged them:
+
+| Test | Change |
+|---|---|
+| `a_kill_after_execve_loses_no_write` | It waits until the volume is healthy before the reload |
+| `undone_deletions.missed_deletion_beside_silent_voter`, `_beside_replaced_disk` | They restart node1 first. The first had failed once in about 20 runs, for an unproven cause |
+| `disk_that_another_host_has_opened_…` | node3 is down during the swaps |
+| `removals.disk_of_unlisted_volume_without_store` | It waits for the store's first repair |
+| `late_stale_voters.read_during_resync` | A run is repeated if the holder's pause of 0.2 s took over 0.5 s |

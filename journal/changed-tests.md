@@ -242,3 +242,4 @@ These changed after that review, and only their authors have judged them:
 | `disk_that_another_host_has_opened_…` | node3 is down during the swaps |
 | `removals.disk_of_unlisted_volume_without_store` | It waits for the store's first repair |
 | `late_stale_voters.read_during_resync` | A run is repeated if the holder's pause of 0.2 s took over 0.5 s |
+| `hosts.gateway_changes_threads.disk` | It ignores an error in deleting a removed disk's directory. One full run failed there, because a backup of `disks.json` arrived meanwhile. A command waits for only one disk's backup, so that a hung disk cannot hold it |

@@ -39,3 +39,16 @@ The same command at c0319a91, on a VM whose disk varied more. That commit has th
 So this run neither shows nor excludes the loss in uniform writes. Zipf writes were slower in each pair, at about the same CPU. **That is still untraced.**
 
 A volume that needs a rebooted host beside a dead one [waits 4 s](bugs/reverted-machine-beats-late-voter.md), and a full export takes about twice as long. [The restart storm](restart-storm.md) has its own entry.
+
+## After the later fixes
+
+The same command at 0495d3ff. The VM's disk varied much, and every pair of ranges overlaps.
+
+| Load | 011c162 | 0495d3ff |
+|---|---|---|
+| Uniform 4 KiB writes a second | 57.9k, 52.4k, 51.7k | 51.9k, 67.5k, 71.4k |
+| Zipf writes a second | 38.0k, 90.3k, 45.0k | 45.3k, 74.4k, 74.1k |
+| Zipf reads a second | 205k, 271k, 206k | 271k, 265k, 271k |
+| 1 MiB writes a second | 416, 678, 592 | 621, 622, 648 |
+| Median write at depth 1, µs | 346, 354, 412 | 403, 383, 317 |
+| CPU for a write at 2,000 a second, µs | 344, 375, 388 | 380, 370, 343 |

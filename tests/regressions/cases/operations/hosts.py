@@ -192,7 +192,10 @@ def gateway_changes_threads(variant):
             elif variant == "restart":
                 cluster.run_cli(f"reload --force {pid}")
             else:
-                with tempfile.TemporaryDirectory(dir=Path.cwd()) as path:
+                # A command waits for one disk's backup of the table, so this one's may follow the removal.
+                with tempfile.TemporaryDirectory(
+                    dir=Path.cwd(), ignore_cleanup_errors=True
+                ) as path:
                     slot = cluster.query_json(f"disk add node1 {path}")["slot"]
                     cluster.run_cli(f"disk drain node1 {slot}")
                     cluster.retry_cli(f"disk remove node1 {slot}")

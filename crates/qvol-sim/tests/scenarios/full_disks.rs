@@ -15,9 +15,25 @@ fn fill_disks(cluster: &mut Cluster, nodes: &[NodeIndex]) {
     cluster.run_for(from_millis(5000));
 }
 
+/// Fills the disk of `node`, and then the reserve for its map.
+fn exhaust_reserve(cluster: &mut Cluster, node: NodeIndex) {
+    fill_disks(cluster, &[node]);
+    let conditions =
+        DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
+    cluster.set_disk_conditions(node, conditions);
+}
+
 #[track_caller]
 fn check_no_space(cluster: &mut Cluster, write: RequestIndex) {
     assert_eq!(cluster.wait_for_outcome(write), Outcome::Failed(IoError::NoSpace));
+}
+
+/// A write of Y fails, and does not block the overwrite of X behind it.
+#[track_caller]
+fn check_only_overwrite_succeeds(cluster: &mut Cluster, client: ClientIndex) {
+    let write = cluster.start_write(client, Y);
+    cluster.write(client, X);
+    check_no_space(cluster, write);
 }
 
 #[test]
@@ -44,9 +60,7 @@ fn an_overwrite_fails_if_a_needed_full_member_lacks_the_block() {
         cluster.write(client, Y);
         cluster.cut_power(B);
         cluster.run_for(from_millis(5000));
-        let write = cluster.start_write(client, Y);
-        cluster.write(client, X);
-        check_no_space(cluster, write);
+        check_only_overwrite_succeeds(cluster, client);
     });
 }
 
@@ -102,9 +116,7 @@ fn new_data_fails_beside_a_full_and_a_hung_disk() {
         fill_disks(cluster, &[C]);
         cluster.set_disk_stalled(B, true);
         cluster.write(client, X);
-        let write = cluster.start_write(client, Y);
-        cluster.write(client, X);
-        check_no_space(cluster, write);
+        check_only_overwrite_succeeds(cluster, client);
     });
 }
 
@@ -134,10 +146,7 @@ pub fn build_engine_options() -> WorldOptions {
 /// full C has no space for it. Returns the values of X and Y.
 pub fn block_takeover(cluster: &mut Cluster, client: ClientIndex) -> [Value; 2] {
     let old_value = cluster.write(client, X);
-    fill_disks(cluster, &[C]);
-    let conditions =
-        DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
-    cluster.set_disk_conditions(C, conditions);
+    exhaust_reserve(cluster, C);
     cluster.intercept(Action::Drop, &[A], ANY, match_request!(Lease(_)));
     let new_value = cluster.write(client, Y);
     cluster.cut_power(A);
@@ -197,10 +206,7 @@ fn check_abort(fail_host: impl Fn(&mut Cluster), is_on_majority: bool) {
                 if is_remote { cluster.attach_remote_writer() } else { cluster.attach_writer(A) };
             cluster.write(client, X);
             cluster.run_for(from_millis(1000));
-            fill_disks(cluster, &[C]);
-            let conditions =
-                DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
-            cluster.set_disk_conditions(C, conditions);
+            exhaust_reserve(cluster, C);
             let old_value = cluster.write(client, Y);
             cluster.run_for(from_millis(1000));
             let acknowledged_value = cluster.write(client, Z);
@@ -241,10 +247,7 @@ fn a_controller_aborts_the_entry_that_only_one_of_two_full_members_accepted() {
         let client = cluster.attach_writer(A);
         cluster.write(client, X);
         cluster.run_for(from_millis(1000));
-        fill_disks(cluster, &[C]);
-        let conditions =
-            DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
-        cluster.set_disk_conditions(C, conditions);
+        exhaust_reserve(cluster, C);
         let old_value = cluster.write(client, Y);
         cluster.run_for(from_millis(1000));
         fill_disks(cluster, &[A]);
@@ -268,10 +271,7 @@ fn a_stopping_controller_beside_a_full_member_leaves_no_entry_to_recover() {
         cluster.set_preferred_controller(F, A);
         let client = cluster.attach_writer(F);
         cluster.wait_for_controller(A);
-        fill_disks(cluster, &[C]);
-        let conditions =
-            DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
-        cluster.set_disk_conditions(C, conditions);
+        exhaust_reserve(cluster, C);
         cluster.intercept(Action::Drop, &[B, C], &[A], match_request!(Append { .. }));
         let value = cluster.write(client, Y);
         let write = cluster.start_write(client, Z);
@@ -326,8 +326,7 @@ fn a_full_member_gets_the_discards_that_it_missed() {
 #[test]
 fn a_full_member_fetches_no_more_data_in_a_pass_that_has_found_no_space() {
     const SIZE_BYTES: u64 = 32 << 20;
-    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
-    let cluster = &mut Cluster::new(options, SIZE_BYTES);
+    let cluster = &mut Cluster::new(build_engine_options(), SIZE_BYTES);
     let client = cluster.attach_writer(A);
     fill_disks(cluster, &[C]);
     let scans = cluster.block_resync(&[C]);
@@ -341,21 +340,23 @@ fn a_full_member_fetches_no_more_data_in_a_pass_that_has_found_no_space() {
     cluster.check_replicas_are_identical(VOLUME);
 }
 
-#[test]
-fn a_discard_of_missed_data_fails_if_a_needed_member_has_no_reserve() {
-    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
-    let cluster = &mut Cluster::new(options, 2 << 20);
+/// C has no reserve, and misses a write of `block`. B then fails. Returns the writer and the value.
+fn require_member_without_block(cluster: &mut Cluster, block: u64) -> (ClientIndex, Value) {
     let client = cluster.attach_writer(A);
     cluster.write(client, X);
     cluster.run_for(from_millis(5000));
-    fill_disks(cluster, &[C]);
-    let conditions =
-        DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
-    cluster.set_disk_conditions(C, conditions);
-    let missed_block = 300;
-    let value = cluster.write(client, missed_block);
+    exhaust_reserve(cluster, C);
+    let value = cluster.write(client, block);
     cluster.cut_power(B);
     cluster.run_for(from_millis(5000));
+    (client, value)
+}
+
+#[test]
+fn a_discard_of_missed_data_fails_if_a_needed_member_has_no_reserve() {
+    let cluster = &mut Cluster::new(build_engine_options(), 2 << 20);
+    let missed_block = 300;
+    let (client, value) = require_member_without_block(cluster, missed_block);
     let discard = cluster.submit(client, Access::Zero, get_sectors(missed_block));
     cluster.check_success(client, Access::Zero, get_sectors(X));
     check_no_space(cluster, discard);
@@ -367,18 +368,8 @@ fn a_discard_of_missed_data_fails_if_a_needed_member_has_no_reserve() {
 
 #[test]
 fn a_discard_of_whole_extents_fails_too_if_a_needed_member_has_no_reserve() {
-    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
-    let cluster = &mut Cluster::new(options, 128 << 20);
-    let client = cluster.attach_writer(A);
-    cluster.write(client, X);
-    cluster.run_for(from_millis(5000));
-    fill_disks(cluster, &[C]);
-    let conditions =
-        DiskConditions { is_full: true, lacks_map_reserve: true, ..Default::default() };
-    cluster.set_disk_conditions(C, conditions);
-    cluster.write(client, (64 << 20) / 4096);
-    cluster.cut_power(B);
-    cluster.run_for(from_millis(5000));
+    let cluster = &mut Cluster::new(build_engine_options(), 128 << 20);
+    let (client, _) = require_member_without_block(cluster, (64 << 20) / 4096);
     let discard = cluster.submit(client, Access::Zero, (64 << 20) / 512..(128 << 20) / 512);
     check_no_space(cluster, discard);
     cluster.check_success(client, Access::Zero, get_sectors(X));
@@ -386,8 +377,7 @@ fn a_discard_of_whole_extents_fails_too_if_a_needed_member_has_no_reserve() {
 
 #[test]
 fn a_large_discard_of_holes_is_logged_only_for_a_stale_full_member() {
-    let options = WorldOptions { storage: StorageKind::Engine, ..build_options() };
-    let cluster = &mut Cluster::new(options, 129 << 20);
+    let cluster = &mut Cluster::new(build_engine_options(), 129 << 20);
     let client = cluster.attach_writer(A);
     fill_disks(cluster, &[C]);
     for expected_entry_count in [0, 1] {

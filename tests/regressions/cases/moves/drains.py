@@ -48,6 +48,11 @@ def host_with_only_intact_copy():
 @register_case(timeout=330)
 def dead_host_beside_two_corrupt_copies():
     """node1 is switched off and drained, and both other copies of a block are corrupt."""
+    check_drain_waits_for_repair(corrupt_copies_beside_dead_host())
+
+
+def corrupt_copies_beside_dead_host():
+    """Returns a cluster in which only the dead node1 has an intact copy of block 0."""
     cluster = DevCluster(4)
     cluster.create_volume(size="64MiB")
     cluster.wait_until_healthy()
@@ -60,7 +65,7 @@ def dead_host_beside_two_corrupt_copies():
         cluster.stop_nodes(name)
         cluster.corrupt_block(name)
         cluster.start_nodes(name)
-    check_drain_waits_for_repair(cluster)
+    return cluster
 
 
 def check_drain_waits_for_repair(cluster):

@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from harness.dev_cluster import DevCluster
+from cases.moves.drains import corrupt_copies_beside_dead_host
 from harness.processes import run_command
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
@@ -18,18 +18,7 @@ def ask_retained_replica(cluster):
 @register_case()
 def host_starts_with_foreign_disk():
     """Only the retained replica on node1's own disk has an intact copy of the block."""
-    cluster = DevCluster(4)
-    cluster.create_volume(size="64MiB")
-    cluster.wait_until_healthy()
-    cluster.write_block("node2")
-    for name in ("node1", "node2", "node3"):
-        cluster.find_block(name)
-    time.sleep(6)
-    cluster.kill_nodes("node1")
-    for name in ("node2", "node3"):
-        cluster.stop_nodes(name)
-        cluster.corrupt_block(name)
-        cluster.start_nodes(name)
+    cluster = corrupt_copies_beside_dead_host()
     cluster.start_cli("host drain node1", log_name="drain")
     require_condition(
         lambda: "retained to repair" in cluster.try_cli("volume show disk").text,

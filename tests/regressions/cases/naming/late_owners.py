@@ -9,18 +9,24 @@ from harness.nbd_client import HandshakeRefused
 from harness.verdicts import check_promise, register_case, wait_until
 
 
-@register_case()
-def newer_hosts_resume():
-    """The older volume's connection fails, and the newer one's stays. The store remains stalled."""
-    cluster, _, _ = create_namesakes()
-    cluster.start_nodes(*NEW_HOSTS)
-    new_client = cluster.connect_client("node4")
+def connect_to_older_volume(cluster):
+    """Pauses the newer volume's hosts for the handshake, and leaves the store stalled."""
     cluster.run_cli("dev store stall")
     cluster.signal_nodes(signal.SIGSTOP, *NEW_HOSTS)
     cluster.start_nodes(*OLD_HOSTS)
     old_client = cluster.connect_client("node2")
     assert old_client.read_label(0) == "old"
     cluster.signal_nodes(signal.SIGCONT, *NEW_HOSTS)
+    return old_client
+
+
+@register_case()
+def newer_hosts_resume():
+    """The older volume's connection fails, and the newer one's stays. The store remains stalled."""
+    cluster, _, _ = create_namesakes()
+    cluster.start_nodes(*NEW_HOSTS)
+    new_client = cluster.connect_client("node4")
+    old_client = connect_to_older_volume(cluster)
     has_failed = wait_until(lambda: old_client.try_write_block(1) == "EIO", 15)
     check_promise(has_failed, f"the older volume's connection has {has_failed=}")
     check_promise(new_client.read_label(0) == "new", "the newer volume's connection")

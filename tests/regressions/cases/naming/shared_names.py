@@ -37,8 +37,8 @@ def create_on_hosts(cluster, hosts, label):
     return volume_id
 
 
-def create_namesakes():
-    """Returns the stopped cluster, the new id, and a backup of the store that lists the old volume."""
+def create_unlisted_volume():
+    """Returns a stopped cluster whose store has lost the old `disk`, and a backup that lists it."""
     cluster = DevCluster(6)
     cluster.create_volume("other")
     time.sleep(3)
@@ -47,6 +47,12 @@ def create_namesakes():
     create_on_hosts(cluster, OLD_HOSTS, "old")
     second_backup = cluster.back_up_store()[1]
     restore_store(cluster, first_backup)
+    return cluster, second_backup
+
+
+def create_namesakes():
+    """Returns the stopped cluster, the new id, and a backup of the store that lists the old volume."""
+    cluster, second_backup = create_unlisted_volume()
     return cluster, create_on_hosts(cluster, NEW_HOSTS, "new"), second_backup
 
 

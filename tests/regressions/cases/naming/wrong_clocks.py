@@ -1,15 +1,10 @@
 """Nodes start with a clock that is an hour behind."""
 
-import signal
 import struct
 import time
 
-from cases.naming.shared_names import (
-    NEW_HOSTS,
-    OLD_HOSTS,
-    create_on_hosts,
-    restore_store,
-)
+from cases.naming.late_owners import connect_to_older_volume
+from cases.naming.shared_names import NEW_HOSTS, create_unlisted_volume
 from harness.dev_cluster import DevCluster
 from harness.processes import run_command
 from harness.verdicts import check_promise, register_case, require_condition, wait_until
@@ -45,14 +40,18 @@ def start_with_wrong_clock(cluster, names):
     return path
 
 
-@register_case()
-def snapshot_after_correction():
-    cluster = DevCluster()
+def create_volume_and_correct_clock(cluster):
     cluster.stop_nodes(*cluster.nodes)
     offset_path = start_with_wrong_clock(cluster, cluster.nodes)
     cluster.create_volume()
     with offset_path.open("r+b") as file:
         file.write(bytes(8))
+
+
+@register_case()
+def snapshot_after_correction():
+    cluster = DevCluster()
+    create_volume_and_correct_clock(cluster)
 
     def is_new_snapshot_current():
         cluster.run_cli("snapshot create disk first")
@@ -66,21 +65,10 @@ def snapshot_after_correction():
 @register_case()
 def newer_volume_has_earlier_time():
     """As `late_owners.newer_hosts_resume`, but the store returns."""
-    cluster = DevCluster(6)
-    cluster.create_volume("other")
-    time.sleep(3)
-    cluster.stop_nodes(*cluster.nodes)
-    backup = cluster.back_up_store()[1]
-    create_on_hosts(cluster, OLD_HOSTS, "old")
-    restore_store(cluster, backup)
+    cluster, _ = create_unlisted_volume()
     start_with_wrong_clock(cluster, NEW_HOSTS)
     cluster.create_volume(nodes=NEW_HOSTS)
-    cluster.run_cli("dev store stall")
-    cluster.signal_nodes(signal.SIGSTOP, *NEW_HOSTS)
-    cluster.start_nodes(*OLD_HOSTS)
-    old_client = cluster.connect_client("node2")
-    assert old_client.read_label(0) == "old"
-    cluster.signal_nodes(signal.SIGCONT, *NEW_HOSTS)
+    old_client = connect_to_older_volume(cluster)
     cluster.run_cli("dev store restore")
     has_failed = wait_until(lambda: old_client.try_write_block(1) == "EIO", 90)
     check_promise(has_failed, f"the older volume's connection has {has_failed=}")
@@ -89,11 +77,7 @@ def newer_volume_has_earlier_time():
 @register_case()
 def store_outage_after_correction():
     cluster = DevCluster(options="--store etcd")
-    cluster.stop_nodes(*cluster.nodes)
-    offset_path = start_with_wrong_clock(cluster, cluster.nodes)
-    cluster.create_volume()
-    with offset_path.open("r+b") as file:
-        file.write(bytes(8))
+    create_volume_and_correct_clock(cluster)
     cluster.run_cli("dev store kill")
     require_condition(
         lambda: not cluster.query_json("status")["store"]["is_available"],

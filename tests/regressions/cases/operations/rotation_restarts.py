@@ -13,56 +13,10 @@ def wait_for_blocker(activate, text):
     check_promise(activate.poll() is None, f"activate says {read_log('activate')!r}")
 
 
-@register_case()
-def frontend_of_guest_restarts():
-    """The idle guest does not reconnect."""
-    cluster = Deployment()
-    cluster.create_volume()
-    directory = cluster.directory / "frontend"
-    issue = f"cert issue frontend hv1 --all-tenants --output-directory {directory}"
-    cluster.run_cli(issue)
-    path, frontend = cluster.start_frontend("attach", "--credentials", directory)
-    guest = Qemu(cluster.get_qemu_arguments(f"--socket {path}"))
-    guest.complete_io("aio_write 0 4k")
-    cluster.run_cli("cert rotate-ca prepare")
-    for host in cluster.nodes:
-        cluster.join_host(host)
-    frontend.kill()
-    cluster.run_cli(issue)
-    activate = cluster.start_cli("cert rotate-ca activate", log_name="activate")
-    wait_for_blocker(activate, "serves disk, and is not connected")
-    cluster.start_frontend("attach", "--credentials", directory)
-    assert activate.wait(30) == 0
-
-
-@register_case()
-def node_of_idle_guest_restarts():
-    cluster = Deployment()
-    cluster.create_volume()
-    directory = cluster.directory / "tls"
-    issue = f"cert issue nbd-client vm --all-tenants --output-directory {directory}"
-    cluster.run_cli(issue)
-    options = f"--node node1 --tcp --tls-directory {directory}"
-    guest = Qemu(cluster.get_qemu_arguments(options))
-    guest.complete_io("aio_write 0 4k")
-    cluster.run_cli("cert rotate-ca prepare")
-    for host in cluster.nodes:
-        cluster.join_host(host)
-    cluster.run_cli(issue)
-    run_command(cluster.program, "reload", "--force", cluster.nodes["node1"].pid)
-    activate = cluster.start_cli("cert rotate-ca activate", log_name="activate")
-    wait_for_blocker(activate, "is not connected to node1")
-    guest.complete_io("aio_write 0 4k")
-    wait_for_blocker(activate, "has disk open on node1")
-    guest.kill_process()
-    cluster.run_cli("volume handover disk")
-    assert activate.wait(30) == 0
-
-
-def issue_certificate(cluster, name):
+def issue_certificate(cluster, name, role="frontend"):
     directory = cluster.directory / name
     cluster.run_cli(
-        f"cert issue frontend {name} --all-tenants --output-directory {directory}"
+        f"cert issue {role} {name} --all-tenants --output-directory {directory}"
     )
     return directory
 
@@ -78,6 +32,52 @@ def prepare_rotation(cluster):
         cluster.join_host(host)
 
 
+def start_guest(cluster, options):
+    guest = Qemu(cluster.get_qemu_arguments(options))
+    guest.complete_io("aio_write 0 4k")
+    return guest
+
+
+def start_activation(cluster):
+    return cluster.start_cli("cert rotate-ca activate", log_name="activate")
+
+
+@register_case()
+def frontend_of_guest_restarts():
+    """The idle guest does not reconnect."""
+    cluster = Deployment()
+    cluster.create_volume()
+    directory = issue_certificate(cluster, "hv1")
+    path, frontend = cluster.start_frontend("attach", "--credentials", directory)
+    start_guest(cluster, f"--socket {path}")
+    prepare_rotation(cluster)
+    frontend.kill()
+    issue_certificate(cluster, "hv1")
+    activate = start_activation(cluster)
+    wait_for_blocker(activate, "serves disk, and is not connected")
+    cluster.start_frontend("attach", "--credentials", directory)
+    assert activate.wait(30) == 0
+
+
+@register_case()
+def node_of_idle_guest_restarts():
+    cluster = Deployment()
+    cluster.create_volume()
+    directory = issue_certificate(cluster, "vm", "nbd-client")
+    options = f"--node node1 --tcp --tls-directory {directory}"
+    guest = start_guest(cluster, options)
+    prepare_rotation(cluster)
+    issue_certificate(cluster, "vm", "nbd-client")
+    run_command(cluster.program, "reload", "--force", cluster.nodes["node1"].pid)
+    activate = start_activation(cluster)
+    wait_for_blocker(activate, "is not connected to node1")
+    guest.complete_io("aio_write 0 4k")
+    wait_for_blocker(activate, "has disk open on node1")
+    guest.kill_process()
+    cluster.run_cli("volume handover disk")
+    assert activate.wait(30) == 0
+
+
 @register_case()
 def frontend_of_earlier_release():
     """It sends no status, so a volume's report has only its id."""
@@ -87,11 +87,10 @@ def frontend_of_earlier_release():
     cluster.program = get_program("QVOL_011C162")
     path, _ = cluster.start_frontend("hv1", "--credentials", directory)
     cluster.program = get_program()
-    guest = Qemu(cluster.get_qemu_arguments(f"--socket {path}"))
-    guest.complete_io("aio_write 0 4k")
+    start_guest(cluster, f"--socket {path}")
     prepare_rotation(cluster)
     issue_certificate(cluster, "hv1")
-    activate = cluster.start_cli("cert rotate-ca activate", log_name="activate")
+    activate = start_activation(cluster)
     assert activate.wait(60) == 0
 
 
@@ -102,11 +101,10 @@ def frontend_is_killed_beside_nodes_of_earlier_release():
     cluster.program = get_program()
     cluster.create_volume()
     path, frontend = start_frontend(cluster, "hv1")
-    guest = Qemu(cluster.get_qemu_arguments(f"--socket {path}"))
-    guest.complete_io("aio_write 0 4k")
+    start_guest(cluster, f"--socket {path}")
     prepare_rotation(cluster)
     start_frontend(cluster, "hv2")
-    activate = cluster.start_cli("cert rotate-ca activate", log_name="activate")
+    activate = start_activation(cluster)
     wait_for_blocker(activate, '"hv1"')
     frontend.kill()
     wait_for_blocker(activate, "serves disk, and is not connected")
@@ -117,10 +115,7 @@ def reader_ends_after_its_frontend():
     """A handover would fence the running writer."""
     cluster = Deployment()
     cluster.create_volume()
-    writer = Qemu(
-        cluster.get_qemu_arguments(f"--socket {cluster.nodes['node1'].nbd_socket}")
-    )
-    writer.complete_io("aio_write 0 4k")
+    start_guest(cluster, f"--socket {cluster.nodes['node1'].nbd_socket}")
     path, frontend = start_frontend(cluster, "hv1", "--read-only")
     arguments = cluster.get_qemu_arguments(f"--socket {path}")
     arguments[1] += ",read-only=on"
@@ -130,6 +125,6 @@ def reader_ends_after_its_frontend():
     frontend.wait()
     reader.kill_process()
     prepare_rotation(cluster)
-    activate = cluster.start_cli("cert rotate-ca activate", log_name="activate")
+    activate = start_activation(cluster)
     wait_for_blocker(activate, "serves disk, and is not connected")
     check_promise("handover" not in read_log("activate"), read_log("activate"))

@@ -68,6 +68,17 @@ def restore_with_earlier_release():
     return cluster, export
 
 
+def delete_without_controller():
+    """Returns a cluster in which the dead node3 had the controller, and has missed the deletion."""
+    cluster = Deployment(3)
+    cluster.create_volume(size="16MiB")
+    with cluster.connect_at_controller("node3"):
+        pass
+    cluster.kill_nodes("node3")
+    cluster.retry_cli("volume delete disk --force", via="node1")
+    return cluster
+
+
 def try_read_label(path, export):
     try:
         with NbdClient(path, export, 10) as client:
@@ -129,12 +140,7 @@ def two_copies_beside_tombstone():
 @register_case()
 def missed_deletion_beside_silent_voter():
     """node3 has the controller, and misses the deletion. Its copy then waits for node2."""
-    cluster = Deployment(3)
-    cluster.create_volume(size="16MiB")
-    with cluster.connect_at_controller("node3"):
-        pass
-    cluster.kill_nodes("node3")
-    cluster.retry_cli("volume delete disk --force", via="node1")
+    cluster = delete_without_controller()
     cluster.kill_nodes("node2")
     # A config of the deleting controller may still be queued for node3, which would then obey it.
     cluster.restart_nodes("node1")
@@ -158,12 +164,7 @@ def missed_deletion_beside_silent_voter():
 @register_case()
 def missed_deletion_beside_replaced_disk():
     """node2 no longer has the tombstone, so the copy on node3 stays. It must block no maintenance."""
-    cluster = Deployment(3)
-    cluster.create_volume(size="16MiB")
-    with cluster.connect_at_controller("node3"):
-        pass
-    cluster.kill_nodes("node3")
-    cluster.retry_cli("volume delete disk --force", via="node1")
+    cluster = delete_without_controller()
     (cluster.directory / "second").mkdir()
     cluster.retry_cli(f"disk add node2 {cluster.directory}/second", via="node1")
     cluster.retry_cli("disk remove node2 0", via="node1")

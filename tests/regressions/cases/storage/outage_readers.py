@@ -10,17 +10,23 @@ from harness.processes import run_command
 from harness.verdicts import check_promise, register_case
 
 
-@register_case("reader", "disconnecting_guest", "idle_guest")
-def write_outage_of_unwritten_volume(variant):
-    """Writes on node1 and node2 fail for 20 s. `disk` has no write, takeover or checkpoint."""
+def start_write_outage(idle_seconds):
+    """Returns the cluster, its guest, and the immutable files of node1 and node2."""
     failing_hosts = ["node1", "node2"]
     cluster = DevCluster(3, disk={"size": 400 * MIB}, disk_nodes=failing_hosts)
     cluster.create_volume(size="16MiB")
     guest = cluster.connect_at_controller("node3", "disk@guest")
     guest.write_block(0)
-    time.sleep(10)
+    time.sleep(idle_seconds)
     paths = cluster.list_files(*failing_hosts)
     run_command("chattr", "+i", *paths)
+    return cluster, guest, paths
+
+
+@register_case("reader", "disconnecting_guest", "idle_guest")
+def write_outage_of_unwritten_volume(variant):
+    """Writes on node1 and node2 fail for 20 s. `disk` has no write, takeover or checkpoint."""
+    cluster, guest, paths = start_write_outage(idle_seconds=10)
     deadline = time.monotonic() + 20
     if variant == "reader":
         # The handshake waits for the reader's record, which no majority can write.
@@ -44,14 +50,7 @@ def write_outage_of_unwritten_volume(variant):
 @register_case()
 def handshake_during_write_outage():
     """Writes on node1 and node2 fail. A new reader needs none."""
-    failing_hosts = ["node1", "node2"]
-    cluster = DevCluster(3, disk={"size": 400 * MIB}, disk_nodes=failing_hosts)
-    cluster.create_volume(size="16MiB")
-    guest = cluster.connect_at_controller("node3", "disk@guest")
-    guest.write_block(0)
-    time.sleep(4)
-    paths = cluster.list_files(*failing_hosts)
-    run_command("chattr", "+i", *paths)
+    cluster, _guest, paths = start_write_outage(idle_seconds=4)
     label = cluster.try_read_label("node3", timeout=10)
     run_command("chattr", "-i", *paths)
     check_promise(label == "data", f"during the outage, a new reader got {label!r}")

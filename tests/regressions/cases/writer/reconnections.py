@@ -49,13 +49,19 @@ def proxy_keeps_old_connection(variant):
     check_promise(has_written, f"the reconnected guest {has_written=}")
 
 
-@register_case()
-def probed_guest_keeps_its_connection():
-    """The probe's byte waits in the idle guest's socket through a planned restart."""
+def start_probed_guest():
+    """Returns the cluster, and a TCP guest that a refused rival's handshake has probed."""
     cluster = start_cluster()
     guest = start_guest(cluster, "node1", "tcp")
     check_io(guest, "aio_write -P 1 0 4k")
     check_refusal(cluster, "node1", "tcp", get_export(guest.disk_arguments))
+    return cluster, guest
+
+
+@register_case()
+def probed_guest_keeps_its_connection():
+    """The probe's byte waits in the idle guest's socket through a planned restart."""
+    cluster, guest = start_probed_guest()
     run_command(cluster.program, "reload", "--force", cluster.nodes["node1"].pid)
     list_sockets = ("ss", "-Htn", "state", "established", "dport", "10809")
     unread_bytes, _, *addresses = run_command(*list_sockets).stdout.split()
@@ -67,10 +73,7 @@ def probed_guest_keeps_its_connection():
 @register_case()
 def probed_guest_survives_rollback():
     """The earlier release would repeat the probe's byte, and QEMU never reconnects after a wrong magic number."""
-    cluster = start_cluster()
-    guest = start_guest(cluster, "node1", "tcp")
-    check_io(guest, "aio_write -P 1 0 4k")
-    check_refusal(cluster, "node1", "tcp", get_export(guest.disk_arguments))
+    cluster, guest = start_probed_guest()
     reload = ("reload", "--force", "--binary", get_program("QVOL_011C162"))
     run_command(cluster.program, *reload, cluster.nodes["node1"].pid)
     check_io(guest, "aio_read -P 1 0 4k", "aio_write -P 2 0 4k")

@@ -243,3 +243,10 @@ These changed after that review, and only their authors have judged them:
 | `removals.disk_of_unlisted_volume_without_store` | It waits for the store's first repair |
 | `late_stale_voters.read_during_resync` | A run is repeated if the holder's pause of 0.2 s took over 0.5 s |
 | `hosts.gateway_changes_threads.disk` | It ignores an error in deleting a removed disk's directory. One full run failed there, because a backup of `disks.json` arrived meanwhile. A command waits for only one disk's backup, so that a hung disk cannot hold it |
+
+## Tests that changed after 0bf81189
+
+| Test | Change |
+|---|---|
+| `libvirt.storage_copy` | It asserted the old rule, that a copy of local disks needs `<shareable/>` on the qvol disks. That element is now refused, a copy without `--migrate-disks` must still fail beside a running guest, and one with it must succeed |
+| `migrated_disks.option_names_qvol_disk` | Its disks are no longer shareable, which the hook would refuse before the alias is tested |

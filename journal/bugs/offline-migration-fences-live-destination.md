@@ -10,6 +10,8 @@
 
 **Cost.** After a destination's host has died, a retry needs `volume migrate --cancel` until that connection times out.
 
-**Limit.** The check and the declaration are two requests. A destination that connects between them is still fenced.
+**A second bug.** The check and the declaration were independent requests, so a destination that connected between them was still fenced. A proxy that connects it before each of the hook's packets in turn showed that.
+A command is already a compare-and-swap on the config's version, which a destination's handshake changes. So each attempt now checks after it has read its version, and the wire is unchanged.
+A silent controller no longer counts as a report that the destination is disconnected.
 
-**Test.** `hook_replaces_no_connected_destination` in `crates/qvol/tests/handover.rs`.
+**Tests.** `hook_replaces_no_connected_destination` in `crates/qvol/tests/handover.rs`, and `migration_faults.destination_connects_during_hook`.

@@ -4,12 +4,14 @@
 
 **Symptom.** The destination's QEMU died during `virsh migrate --copy-storage-all --xml`. The hook refused the repeated command, and advised `<shareable/>`. libvirt then skipped the disk.
 
-**Cause.** The dead destination stayed the target's writer, under the printed export name. The hook took the target for the source's own volume.
+**Cause.** The dead destination stayed the target's writer, under the printed export name. The hook took the target for the source's own volume, on which it required `<shareable/>`.
 
-**Fix.** The hook refuses a storage copy if a declared disk's writer is not connected, and names `volume handover` for a move's target. It advises `<shareable/>` only for a disk that keeps its volume.
+**First fix, incomplete.** The hook refuses a storage copy if a declared disk's writer is not connected, and names `volume handover`. But a writer whose host has died counts as connected until a timeout, and the skip reproduced beside such a writer.
 
-**Cost.** A source that has not reconnected since its node restarted is refused until its next I/O.
+**Fix.** No answer about the writer decides whether a disk may be skipped. The hook refuses every storage copy with a writable shareable qvol disk.
+The element was redundant: the [new alias](migrate-disks-copies-volume-onto-itself.md) already fails each copy of a declared disk, and `--migrate-disks` selects the others.
 
-**Limit.** A writer whose host has died counts as connected until its connection or session times out. Only the message guards that interval.
+**Cost.** Without `--migrate-disks`, such a migration fails with QEMU's "export not available", since the hook cannot see that option.
+A source that has not reconnected since its node restarted is refused until its next I/O.
 
-**Test.** `migrated_disks.move_after_killed_destination`.
+**Tests.** `migrated_disks.move_after_killed_destination` and `move_beside_silent_destination`.

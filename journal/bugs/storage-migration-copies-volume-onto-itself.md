@@ -8,6 +8,6 @@ before the source sends anything, and its status file then has the job's flags. 
 Refusing every domain with a local disk would have blocked those on shared file systems, and missed those without one.
 
 Cost: libvirt refuses a qcow2 overlay on a shareable disk. A guest without the element cannot copy storage, even with `--migrate-disks`, until it restarts with it.
-libvirt records nowhere which disks that option names, so naming a shareable qvol disk there needed [another fix](migrate-disks-copies-volume-onto-itself.md).
+libvirt records nowhere which disks that option names, so naming a shareable qvol disk there needed [another fix](migrate-disks-copies-volume-onto-itself.md), which has since [replaced the element](repeated-storage-move-skips-disk.md).
 
 Test: the case `libvirt.storage_copy`.

@@ -10,6 +10,6 @@ The hook also renewed the alias of every disk, which failed the copy of one that
 **Fix.** The printed disk is no longer shareable, as in 0.3.0, so the default either copies or is refused. The hook renews only the aliases of declared disks, which are the source's own.
 It refuses a storage copy to an undeclared shareable disk.
 
-**Cost.** To copy a domain's local disks, its owner must add `<shareable/>` to the qvol disks. If such a disk is then moved out of qvol, libvirt skips it, and the destination's hook sees no qvol disk.
+**Cost.** To copy a domain's local disks, its owner must add `<shareable/>` to the qvol disks. If such a disk is then moved out of qvol, libvirt skips it, and the destination's hook sees no qvol disk. [A later fix](storage-move-skips-shareable-disk.md) ended that rule.
 
 **Test.** `migrated_disks.destination_has_another_volume`.

@@ -175,7 +175,16 @@ impl Client {
 
     /// Returns the destination's export name.
     pub fn declare_migration(&self, source: &GuestExport) -> ApiResult<GuestExport> {
-        self.block_on(writer_commands::declare_migration(self, source))
+        self.block_on(writer_commands::declare_migration(self, source, async |_| Ok(())))
+    }
+
+    /// As [`Self::declare_migration`], but fails instead of fencing a connected destination.
+    pub fn declare_sole_migration(&self, source: &GuestExport) -> ApiResult<GuestExport> {
+        let path = format_volume_path(&source.to_selector(), "")?;
+        let read_volume = async || self.request(Method::GET, &path, None::<()>).await;
+        self.block_on(writer_commands::declare_migration(self, source, async |version| {
+            writer_commands::check_no_other_destination(source, version, &read_volume).await
+        }))
     }
 
     /// Fences the declared destination, if it is `destination` or that is `None`. Returns its name.

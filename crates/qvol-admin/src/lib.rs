@@ -80,6 +80,6 @@ pub use server::{FutureListener, Seed, ServerOptions, serve};
 pub use snapshot_commands::has_unfinished_import;
 pub use snapshots::{ChangePage, ChangedExtent, RevertRequest, SnapshotReport, SnapshotRequest};
 pub use tenants::{QuotaRequest, TenantReport};
-pub use uri::{Bus, Endpoint, GuestDisk, GuestExport, format_guest_id};
+pub use uri::{Bus, Endpoint, GuestDisk, GuestExport, format_disk_serial, format_guest_id};
 pub use usage::*;
 pub use writer_commands::{HandoverReport, MigrationPlan};

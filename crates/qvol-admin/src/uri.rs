@@ -24,6 +24,12 @@ pub fn format_guest_id(bits: u64) -> String {
     format!("guest-{:012x}", bits % (1 << 48))
 }
 
+/// Derived from `original_name`, so that the guest's `/dev/disk/by-id` outlives `volume recover`.
+pub fn format_disk_serial(volume_name: &str, original_name: Option<&str>) -> String {
+    let name = original_name.unwrap_or(volume_name);
+    if name.len() <= MAX_SERIAL_LENGTH { name.into() } else { NodeId::from_name(name).to_string() }
+}
+
 /// A guest's export name: `NAME:VOLUME_ID@ID[+N]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
@@ -169,14 +175,8 @@ impl GuestDisk {
         format!("qvol-{}", NodeId::from_name(&self.export.volume_name))
     }
 
-    /// Derived from the original name, so that the guest's `/dev/disk/by-id` outlives `volume recover`.
     fn format_serial(&self) -> String {
-        let name = self.original_name.as_ref().unwrap_or(&self.export.volume_name);
-        if name.len() <= MAX_SERIAL_LENGTH {
-            name.clone()
-        } else {
-            NodeId::from_name(name).to_string()
-        }
+        format_disk_serial(&self.export.volume_name, self.original_name.as_deref())
     }
 
     /// Returns the arguments of `qemu-system-*`. On an error, such as a full cluster or a fenced

@@ -1,5 +1,7 @@
 //! The caller's side of the commands that change who may write: handover, migration and unfence.
 
+use std::time::{Duration, Instant};
+
 use qvol_core::{GuestName, NodeId, VolumeSelector};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -8,6 +10,10 @@ use crate::{
     commands::{Change, CommandTarget, MAX_ATTEMPT_COUNT},
     *,
 };
+
+/// How long a destination that has just exited may still be reported as connected.
+const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a `migrate` command on `expected` declares.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -65,16 +71,19 @@ pub(crate) async fn hand_over_volume(
 }
 
 /// Returns the destination's export name. Each attempt has a new plan, which checks `source` again,
-/// and replaces any destination that an earlier attempt has declared.
+/// and replaces any destination that an earlier attempt has declared. An attempt takes effect only on
+/// the version that `check_version` has accepted, and a destination's handshake changes that version.
 pub(crate) async fn declare_migration(
     target: &impl CommandTarget,
     source: &GuestExport,
+    check_version: impl AsyncFn(&VolumeVersion) -> ApiResult<()>,
 ) -> ApiResult<GuestExport> {
     let change = Change { volume: &source.volume_name, verb: "migrate", noun: "declaration" };
     for _ in 0..MAX_ATTEMPT_COUNT {
         let plan = target.plan_migration(source).await;
         let MigrationPlan { expected, guest_export } =
             plan.map_err(|error| change.describe_error(error))?;
+        check_version(&expected).await.map_err(|error| change.describe_error(error))?;
         let action = RequestedAction::Migrate { source: source.guest.to_string() };
         let request = CommandRequest::new(&expected, action);
         if guest_export == *source || change.send_request(target, request).await? == Outcome::Done {
@@ -82,6 +91,33 @@ pub(crate) async fn declare_migration(
         }
     }
     Err(change.describe_conflict())
+}
+
+/// Fails if a declaration on `version` would fence a connected destination.
+pub(crate) async fn check_no_other_destination(
+    source: &GuestExport,
+    version: &VolumeVersion,
+    read_volume: impl AsyncFn() -> ApiResult<VolumeReport>,
+) -> ApiResult<()> {
+    if version.successor.as_ref().is_none_or(|name| *name == source.guest.to_string()) {
+        return Ok(());
+    }
+    let deadline = Instant::now() + DISCONNECTION_TIMEOUT;
+    // Only the controller knows the connections.
+    let may_be_connected = |volume: VolumeReport| {
+        volume.controller.is_none() || volume.has_connected_client(ClientRole::Successor)
+    };
+    while may_be_connected(read_volume().await?) {
+        if Instant::now() >= deadline {
+            return Err(ApiError::refused(format!(
+                "the destination of another migration is connected to it. If that migration has \
+                 failed, run `qvol volume migrate {} --cancel`",
+                source.volume_name
+            )));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Fences the declared destination, and returns its name. Returns `None` if none is declared, or if

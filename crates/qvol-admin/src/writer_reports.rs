@@ -52,6 +52,12 @@ pub fn describe_clients(
     reports.collect()
 }
 
+impl VolumeReport {
+    pub fn has_connected_client(&self, role: ClientRole) -> bool {
+        self.clients.iter().any(|it| it.role == role && it.is_connected)
+    }
+}
+
 pub fn describe_successor(survey: &Survey, successor: &Successor) -> SuccessorReport {
     let record = successor.record.as_ref();
     SuccessorReport {

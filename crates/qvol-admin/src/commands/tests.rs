@@ -152,7 +152,8 @@ async fn migration_returns_the_name_of_the_attempt_that_took_effect() {
     use Outcome::*;
     let target = ScriptedTarget::new(&[(true, 0); 3], &[Failed, Superseded, Done]);
     let source = "vm:0000000000000007@guest".parse().unwrap();
-    assert_eq!(declare_migration(&target, &source).await.unwrap().guest.to_string(), "guest+3");
+    let destination = declare_migration(&target, &source, async |_| Ok(())).await.unwrap();
+    assert_eq!(destination.guest.to_string(), "guest+3");
 }
 
 fn build_snapshot(id: u64) -> SnapshotReport {

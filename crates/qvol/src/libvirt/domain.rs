@@ -5,6 +5,7 @@ use std::{ops::Range, path::PathBuf};
 
 use anyhow::ensure;
 use qvol_admin::GuestExport;
+use qvol_core::BLOCK_SIZE;
 use roxmltree::{Document, Node};
 
 const ALIAS_PREFIX: &str = "ua-qvol-";
@@ -38,6 +39,9 @@ pub struct Domain {
     xml: String,
     disks: Vec<(DomainDisk, DiskRanges)>,
     new_aliases: Vec<(Range<usize>, String)>,
+    /// The serials of the shareable disks that have no guest's export name, but the printed block size.
+    /// `virsh migrate --xml` may have put them in the place of qvol disks.
+    pub foreign_shareable_serials: Vec<String>,
 }
 
 fn find_child<'a>(node: Node<'a, 'a>, name: &str) -> Option<Node<'a, 'a>> {
@@ -84,16 +88,29 @@ fn parse_source(disk: Node, source: Node) -> Option<(DomainDisk, DiskRanges)> {
     Some((disk, DiskRanges { export_name: name.range_value(), alias }))
 }
 
+fn find_foreign_shareable_serial(disk: Node) -> Option<String> {
+    let block_size = find_child(disk, "blockio")?.attribute("physical_block_size")?;
+    let is_foreign = disk.children().all(|it| parse_source(disk, it).is_none());
+    let is_selected = is_foreign
+        && block_size.parse() == Ok(BLOCK_SIZE)
+        && find_child(disk, "shareable").is_some()
+        && find_child(disk, "readonly").is_none();
+    find_child(disk, "serial")?.text().filter(|_| is_selected).map(String::from)
+}
+
 impl Domain {
     pub fn parse(xml: String) -> anyhow::Result<Self> {
         let document = Document::parse(&xml)?;
         let root = document.root_element();
         ensure!(root.has_tag_name("domain"), "its root element is <{}>", root.tag_name().name());
         let devices = find_child(root, "devices").into_iter().flat_map(|it| it.children());
-        let disks = (devices.filter(|device| device.has_tag_name("disk")))
+        let elements = devices.filter(|device| device.has_tag_name("disk"));
+        let foreign_shareable_serials =
+            elements.clone().filter_map(find_foreign_shareable_serial).collect();
+        let disks = elements
             .flat_map(|disk| disk.descendants().filter_map(move |it| parse_source(disk, it)))
             .collect();
-        Ok(Self { xml, disks, new_aliases: Vec::new() })
+        Ok(Self { xml, disks, new_aliases: Vec::new(), foreign_shareable_serials })
     }
 
     /// Returns the disks that `is_selected`, and each export name only once.
@@ -211,6 +228,22 @@ mod tests {
         let marks =
             Domain::parse(second).unwrap().disks.into_iter().map(|it| it.0.has_generated_alias);
         assert_eq!(Vec::from_iter(marks), [true, true, true, false, false, false]);
+    }
+
+    #[test]
+    fn only_a_writable_shareable_disk_with_the_printed_block_size_may_replace_a_qvol_disk() {
+        let disk = "<source file='/a'/><blockio physical_block_size='4096'/><shareable/>";
+        let disks = [
+            disk.to_owned(),
+            disk.replace("4096", "512"),
+            disk.replace("<shareable/>", ""),
+            format!("{disk}<readonly/>"),
+            disk.replace("file='/a'", "protocol='nbd' name='a:0000000000000001@vm'"),
+        ];
+        let disks = (disks.iter().enumerate())
+            .map(|(index, it)| format!("<disk>{it}<serial>{index}</serial></disk>"));
+        let xml = format!("<domain><devices>{}</devices></domain>", String::from_iter(disks));
+        assert_eq!(Domain::parse(xml).unwrap().foreign_shareable_serials, ["0"]);
     }
 
     #[test]

@@ -1,13 +1,11 @@
 //! `qvol libvirt-hook`. libvirtd waits for it, so it never calls libvirt.
 
-use std::{
-    io, thread,
-    time::{Duration, Instant},
-};
+use std::{io, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use qvol_admin::{Client, ClientRole, GuestExport};
+use qvol_admin::{Client, ClientRole, GuestExport, format_disk_serial};
 use qvol_check::client::query_export;
+use qvol_core::VolumeState;
 
 use super::{
     daemon_files,
@@ -17,9 +15,8 @@ use crate::{commands::print_text, config::Config, credentials::connect_client};
 
 /// Outlasts a takeover.
 const SOCKET_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a destination that has just exited may still be reported as connected.
-const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const SHAREABLE_REMEDY: &str =
+    "Remove its <shareable/>, restart the guest, and name the disks to copy with --migrate-disks";
 
 /// The arguments that libvirtd passes. It writes the domain's XML to standard input.
 #[derive(clap::Args)]
@@ -67,20 +64,12 @@ impl HookArgs {
             let defined = daemon_files::list_recently_defined_exports(&self.domain)?;
             disks.retain(|disk| defined.contains(&disk.export));
         }
-        if disks.is_empty()
-            || (matches!(operation, Operation::Started)
-                && !daemon_files::is_receiving_storage(&self.domain)?)
-        {
-            return Ok(());
-        }
         let connect = || connect_client(&load_config()?);
         match operation {
+            Operation::Started => check_storage_migration(&self.domain, &domain, &disks, connect),
+            _ if disks.is_empty() => Ok(()),
             Operation::Migrate => declare_migrations(&connect()?, domain, &disks),
             Operation::Prepare => check_cold_start(&connect()?, &disks),
-            Operation::Started => {
-                let client = connect()?;
-                disks.iter().try_for_each(|disk| check_storage_copy(&client, disk))
-            }
             Operation::Release => cancel_migrations(&connect()?, &disks),
         }
     }
@@ -97,32 +86,6 @@ fn is_declared(client: &Client, export: &GuestExport) -> anyhow::Result<bool> {
     Ok(state.successor == Some(export.guest.to_string()))
 }
 
-/// Whether a client with `role` is connected to the volume of `export`.
-fn is_connected(client: &Client, export: &GuestExport, role: ClientRole) -> anyhow::Result<bool> {
-    let volume = client.get_selected_volume(&export.to_selector())?;
-    Ok(volume.clients.iter().any(|it| it.role == role && it.is_connected))
-}
-
-/// A declaration fences the previous destination. libvirt ends that before a retry, so a connected one
-/// belongs to another migration, or is the running guest itself.
-fn check_no_other_destination(client: &Client, export: &GuestExport) -> anyhow::Result<()> {
-    let successor = client.get_version(&export.to_selector())?.successor;
-    if successor.is_none_or(|name| name == export.guest.to_string()) {
-        return Ok(());
-    }
-    let deadline = Instant::now() + DISCONNECTION_TIMEOUT;
-    while is_connected(client, export, ClientRole::Successor)? {
-        ensure!(
-            Instant::now() < deadline,
-            "cannot migrate {0}: the destination of another migration is connected to it. If that \
-             migration has failed, run `qvol volume migrate {0} --cancel`",
-            export.volume_name
-        );
-        thread::sleep(POLL_INTERVAL);
-    }
-    Ok(())
-}
-
 /// An offline migration calls the hook as a live one does, so its copy has the destination's names. Only
 /// that copy has them in its persistent definition while the migration is still declared.
 fn check_cold_start(client: &Client, disks: &[DomainDisk]) -> anyhow::Result<()> {
@@ -136,39 +99,75 @@ fn check_cold_start(client: &Client, disks: &[DomainDisk]) -> anyhow::Result<()>
     Ok(())
 }
 
-/// libvirt must skip a declared `disk`, which is the source's own: the copy's first write would fence the
-/// running source, and restore old data. It must copy any other, which `--xml` has put in the source's place.
-/// It skips a shareable disk unless `--migrate-disks` names it, and does not record what that has named.
-fn check_storage_copy(client: &Client, disk: &DomainDisk) -> anyhow::Result<()> {
-    if !is_declared(client, &disk.export)? {
-        ensure!(
-            !disk.is_shareable,
-            "cannot move the guest to {}: libvirt would skip that disk, and leave it without the guest's \
-             data. Remove its <shareable/>, and restart the guest",
-            disk.export.volume_name
-        );
+/// Does nothing unless the domain `name` is the destination of a migration that copies disks.
+fn check_storage_migration(
+    name: &str,
+    domain: &Domain,
+    disks: &[DomainDisk],
+    connect: impl FnOnce() -> anyhow::Result<Client>,
+) -> anyhow::Result<()> {
+    let serials = &domain.foreign_shareable_serials;
+    if (disks.is_empty() && serials.is_empty()) || !daemon_files::is_receiving_storage(name)? {
         return Ok(());
     }
-    // The dead destination of an earlier copy has the same name as a source, and so is declared too.
-    ensure!(
-        is_connected(client, &disk.export, ClientRole::Writer)?,
-        "cannot tell whether the guest already uses {0}, whose writer is not connected. If --xml moves \
-         the guest to that volume, run `qvol volume handover {0}`, and put the printed export name \
-         in that XML. Otherwise repeat the migration after the guest's next I/O on that disk",
-        disk.export.volume_name
-    );
-    let remedy = match disk.is_shareable {
-        false => {
-            "Add <shareable/> to each qvol disk that keeps its volume (never to one that --xml moves)"
-        }
-        true => "Give each qvol disk a <serial> and no <alias>",
+    let client = match connect() {
+        // A domain without a qvol disk needs no config.
+        Err(_) if disks.is_empty() => return Ok(()),
+        result => result?,
     };
+    disks.iter().try_for_each(|disk| check_storage_copy(&client, disk))?;
+    check_no_skipped_volume(&client, serials)
+}
+
+/// libvirt must not copy a declared `disk` that is the source's own: the copy's first write would fence the
+/// running source, and restore old data. Its new alias fails that copy.
+fn check_storage_copy(client: &Client, disk: &DomainDisk) -> anyhow::Result<()> {
+    let name = &disk.export.volume_name;
+    // Even a declared disk can be a move's target, whose writer is the dead destination of an earlier copy.
     ensure!(
-        disk.is_shareable && disk.has_generated_alias,
-        "cannot migrate with --copy-storage-all or --copy-storage-inc: libvirt could copy {} onto \
-         itself. {remedy}, and restart the guest",
-        disk.export.volume_name
+        !disk.is_shareable,
+        "cannot copy storage: libvirt would skip {name}, even if --xml moves the guest to it. \
+         {SHAREABLE_REMEDY}"
     );
+    if !is_declared(client, &disk.export)? {
+        return Ok(());
+    }
+    let volume = client.get_selected_volume(&disk.export.to_selector())?;
+    // The alias would fail the copy of such a target too, but without this advice.
+    ensure!(
+        volume.has_connected_client(ClientRole::Writer),
+        "cannot tell whether the guest already uses {name}, whose writer is not connected. If --xml moves \
+         the guest to that volume, run `qvol volume handover {name}`, and put the printed export name \
+         in that XML. Otherwise repeat the migration after the guest's next I/O on that disk"
+    );
+    ensure!(
+        disk.has_generated_alias,
+        "cannot migrate with --copy-storage-all or --copy-storage-inc: libvirt could copy {name} onto \
+         itself. Give each qvol disk a <serial> and no <alias>, and restart the guest"
+    );
+    Ok(())
+}
+
+/// A move out of qvol keeps the disk's serial and its `<shareable/>`, which are part of the guest's ABI.
+fn check_no_skipped_volume(client: &Client, serials: &[String]) -> anyhow::Result<()> {
+    if serials.is_empty() {
+        return Ok(());
+    }
+    let volumes = client.list_volumes().with_context(|| {
+        format!(
+            "cannot tell whether the shareable disks with the serials {serials:?} replace volumes"
+        )
+    })?;
+    for volume in volumes {
+        let serial = format_disk_serial(&volume.name, volume.original_name.as_deref());
+        let may_have_writer = volume.writer.is_some() || volume.state == VolumeState::Unknown;
+        ensure!(
+            !(may_have_writer && serials.contains(&serial)),
+            "cannot move the guest off {}: libvirt would skip the disk with the serial {serial}. \
+             {SHAREABLE_REMEDY}",
+            volume.name
+        );
+    }
     Ok(())
 }
 
@@ -188,8 +187,9 @@ fn declare_migrations(
         {
             continue;
         }
-        check_no_other_destination(client, export)?;
-        let destination = client.declare_migration(export)?;
+        // libvirt ends a destination before a retry, so a connected one belongs to another migration, or
+        // is the running guest itself.
+        let destination = client.declare_sole_migration(export)?;
         if destination == *export {
             continue;
         }
@@ -206,8 +206,8 @@ fn declare_migrations(
         domain.rename_export(export, &destination);
         declared.push(destination);
     }
-    // libvirt copies even a shareable disk if `--migrate-disks` names it. The source addresses the copy
-    // by its own alias of the disk, so a different one here fails the migration before the first write.
+    // libvirt does not record which disks it copies. The source addresses each copy by its own alias of
+    // the disk, so a different one here fails the migration before the first write.
     domain.renew_aliases(&declared);
     print_text(domain.format_xml())
 }

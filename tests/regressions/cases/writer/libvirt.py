@@ -210,7 +210,7 @@ def second_start(version):
 
 @register_libvirt_case
 def storage_copy(version):
-    """Only the local disk is copied. Without `<shareable/>` libvirt would copy the volumes too."""
+    """Only the local disk is copied. Without `--migrate-disks` libvirt tries to copy the volumes too."""
     site = Site(version)
     first, second = site.hosts
     for host in site.hosts:
@@ -218,14 +218,16 @@ def storage_copy(version):
     disk = """<disk type='file'><driver type='raw'/>
       <source file='/root/scratch'/><target dev='vdd'/></disk>"""
     xml = site.domain_path.read_text().replace("</devices>", f"{disk}</devices>")
-    command = format_migration(second, "--live --copy-storage-all")
-    site.domain_path.write_text(xml)
-    first.run_virsh(f"create {site.domain_path}")
-    first.check_virsh_fails(command, "Add <shareable/>")
-    first.wait_for_progress()
-    first.shut_down_guest()
+    options = "--live --copy-storage-all"
+    command = format_migration(second, f"{options} --migrate-disks vdd")
     site.domain_path.write_text(mark_shareable(xml))
     first.run_virsh(f"create {site.domain_path}")
+    first.check_virsh_fails(command, "Remove its <shareable/>")
+    first.wait_for_progress()
+    first.shut_down_guest()
+    site.domain_path.write_text(xml)
+    first.run_virsh(f"create {site.domain_path}")
+    first.check_virsh_fails(format_migration(second, options), "export")
     first.wait_for_progress()
     first.run_virsh(command)
     site.verify_disk(second)

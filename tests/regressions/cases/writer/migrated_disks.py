@@ -9,18 +9,16 @@ from cases.writer.libvirt import (
     format_migration,
     mark_shareable,
 )
-from harness.libvirt import check_file_system
-from harness.processes import create_directory, start_process
+from harness.libvirt import HOOK_PATH, check_file_system, create_image
+from harness.nbd_client import NbdClient
+from harness.processes import create_directory, run_command, start_process
 from harness.verdicts import check_promise, register_case, require_condition
 
 
 @register_case(*SUITES, timeout=420, core_count=2)
 def option_names_qvol_disk(version):
-    """libvirt tries to copy a disk that `--migrate-disks` names, even if it is shareable."""
+    """libvirt tries to copy a disk that `--migrate-disks` names, even onto itself."""
     site = Site(version)
-    site.domain_path.write_text(mark_shareable(site.domain_path.read_text()))
-    site.hosts[0].run_virsh("undefine vm")
-    site.hosts[0].run_virsh(f"define {site.domain_path}")
     source, destination = site.start_guest()
     # In the second round, the source has an alias from the hook.
     for _ in range(2):
@@ -60,6 +58,11 @@ class StorageMove:
         source.wait_for_progress()
         running_xml = source.run_virsh("dumpxml vm --migratable")
         self.path.write_text(running_xml.replace(source.list_exports()[0], self.export))
+
+    def check_move_fails(self, expected_text):
+        source = self.site.hosts[0]
+        source.check_virsh_fails(self.command, expected_text)
+        source.wait_for_progress()
 
     def complete_move(self):
         source, destination = self.site.hosts
@@ -103,6 +106,73 @@ def move_after_killed_destination():
     export = cluster.read_json("volume handover copy")["guest_export"]
     move.path.write_text(move.path.read_text().replace(move.export, export))
     move.complete_move()
+
+
+@register_case(timeout=420, core_count=2)
+def move_beside_silent_destination():
+    """The client stands for a destination whose host has died, which counts as connected until a timeout."""
+    site = Site("11.3")
+    move, source = StorageMove(site), site.hosts[0]
+    client = NbdClient(site.cluster.nodes["node3"].nbd_socket, move.export)
+    client.write_block(0)
+    move.start_source(mark_shareable(move.xml))
+    move.check_move_fails("Remove its <shareable/>")
+    source.shut_down_guest()
+    move.start_source(move.xml)
+    move.check_move_fails("export")
+    export = site.cluster.read_json("volume handover copy")["guest_export"]
+    move.path.write_text(move.path.read_text().replace(move.export, export))
+    move.complete_move()
+
+
+@register_case(*SUITES, "without_hook", timeout=420, core_count=2)
+def shareable_disk_moves_to_file(variant):
+    """libvirt would run the guest on the empty file. Without `<shareable/>`, it copies the disk."""
+    site = Site(variant if variant in SUITES else "11.3")
+    move, (source, destination) = StorageMove(site), site.hosts
+    site.cluster.run_cli("dev store kill")
+    path = create_directory() / "image"
+    run_command("truncate", "--size", "64M", path)
+    if variant == "without_hook":
+        destination.get_path(HOOK_PATH).write_text("#!/bin/sh\n")
+
+    def start_source(xml):
+        move.start_source(xml)
+        xml = move.path.read_text().replace("type='network'", "type='file'")
+        element = f"<source file='{path}'/>"
+        move.path.write_text(re.sub(r"(?s)<source protocol.*?</source>", element, xml))
+
+    start_source(mark_shareable(move.xml))
+    move.check_move_fails("Remove its <shareable/>")
+    source.shut_down_guest()
+    start_source(move.xml)
+    source.run_virsh(move.command)
+    destination.wait_for_progress()
+    destination.shut_down_guest()
+    check_file_system(path)
+
+
+@register_case(timeout=420, core_count=2)
+def other_shareable_disk_is_skipped():
+    """The hook accepts a disk like the printed one if its volume has no writer, or if the host has no config."""
+    site = Site("11.3")
+    source, destination = site.hosts
+    path = create_directory() / "shared"
+    run_command("truncate", "--size", "16M", path)
+    xml = site.domain_path.read_text()
+    disks = f"""<disk type='file'><driver type='raw' cache='writeback'/>
+      <source file='{create_image()}'/><target dev='vda'/><shareable/></disk>
+      <disk type='file'><driver type='raw'/><source file='{path}'/><target dev='vdb'/>
+      <blockio physical_block_size='4096'/><serial>data</serial><shareable/></disk>"""
+    site.domain_path.write_text(re.sub(r"(?s)<disk .*</disk>", disks, xml))
+    source.run_virsh(f"create {site.domain_path}")
+    source.get_path("etc/qvol/qvol.toml").unlink()
+    for _ in range(2):
+        source.wait_for_progress()
+        options = "--live --unsafe --copy-storage-all"
+        source.run_virsh(format_migration(destination, options))
+        source, destination = destination, source
+    source.wait_for_progress()
 
 
 @register_case(timeout=300, core_count=2)

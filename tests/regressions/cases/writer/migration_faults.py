@@ -1,6 +1,10 @@
 """A fault at any step of a declared migration neither stops the guest nor admits another writer."""
 
+import contextlib
+import itertools
+
 from cases.writer.faults import DESTINATION, SOURCE, Fault, list_variants
+from harness.cluster import parse_address
 from harness.guests import (
     INCOMING,
     check_io,
@@ -14,8 +18,11 @@ from harness.guests import (
     start_cluster,
     start_guest,
 )
+from harness.nbd_client import HandshakeRefused, NbdClient
+from harness.network import Proxy
+from harness.processes import run_command
 from harness.qemu import Qemu
-from harness.verdicts import check_promise, register_case
+from harness.verdicts import check_promise, register_case, require_condition
 
 # `overtaken`: the destination has written before the source's exit, as it does in post-copy.
 STEPS = ("declared", "connected", "switched", "exited", "overtaken")
@@ -121,3 +128,53 @@ def controller_crashes_as_source_exits():
         check_io(
             guest, f"aio_read -P {pattern} 0 4k", f"aio_write -P {pattern + 1} 0 4k"
         )
+
+
+@register_case(timeout=300)
+def destination_connects_during_hook():
+    """A declared destination connects before each packet of a second migration's hook in turn."""
+    cluster = start_cluster(3)
+    export = cluster.read_json("volume handover disk")["guest_export"]
+    source = NbdClient(cluster.nodes["node1"].nbd_socket, export)
+    proxies, config = [], cluster.config_path.read_text()
+    for node in cluster.nodes.values():
+        proxies.append(Proxy(parse_address(node.admin_address)))
+        config = config.replace(
+            node.admin_address, "{}:{}".format(*proxies[-1].address)
+        )
+    config_path = cluster.config_path.with_name("proxied.toml")
+    config_path.write_text(config)
+    command = (cluster.program, "--config", config_path, "libvirt-hook")
+    disk = f"<disk><source protocol='nbd' name='{export}'><host transport='unix'/></source></disk>"
+
+    def check_hook(packet_index):
+        """Returns whether the hook has sent that many packets."""
+        name = cluster.read_json(f"volume migrate disk --from {export}")["guest_export"]
+        indexes, destinations = itertools.count(), []
+
+        def connect_destination(_):
+            if next(indexes) == packet_index:
+                with contextlib.suppress(HandshakeRefused):
+                    destinations.append(
+                        NbdClient(cluster.nodes["node2"].nbd_socket, name)
+                    )
+
+        for proxy in proxies:
+            proxy.on_client_data = connect_destination
+        xml = f"<domain><devices>{disk}</devices></domain>"
+        result = run_command(*command, "vm", "migrate", "begin", input=xml, check=False)
+        fences = cluster.show_volume()["fenced_clients"]
+        check_promise(
+            not fences and (not destinations or "another migration" in result.text),
+            f"at {packet_index=}, the hook gave {result.text!r}, and {fences=}",
+        )
+        for destination in destinations:
+            destination.disconnect()
+            require_condition(
+                lambda: not cluster.show_volume()["successor"], 20, "the end"
+            )
+        return next(indexes) > packet_index
+
+    packet_count = next(it for it in itertools.count() if not check_hook(it))
+    check_promise(packet_count > 0, f"the proxies have seen {packet_count=}")
+    source.write_block(0)

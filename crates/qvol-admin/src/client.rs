@@ -178,7 +178,7 @@ impl Client {
         self.block_on(writer_commands::declare_migration(self, source, async |_| Ok(())))
     }
 
-    /// As [`Self::declare_migration`], but fails instead of fencing a connected destination.
+    /// As [`Self::declare_migration`], but fails instead of fencing a destination.
     pub fn declare_sole_migration(&self, source: &GuestExport) -> ApiResult<GuestExport> {
         let path = format_volume_path(&source.to_selector(), "")?;
         let read_volume = async || self.request(Method::GET, &path, None::<()>).await;

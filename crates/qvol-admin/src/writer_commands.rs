@@ -11,8 +11,8 @@ use crate::{
     *,
 };
 
-/// How long a destination that has just exited may still be reported as connected.
-const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a destination that has just exited may keep its record.
+const EXIT_PROOF_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a `migrate` command on `expected` declares.
@@ -93,7 +93,8 @@ pub(crate) async fn declare_migration(
     Err(change.describe_conflict())
 }
 
-/// Fails if a declaration on `version` would fence a connected destination.
+/// Fails if a declaration on `version` would fence a destination. Its record counts, and not its
+/// connection: an incoming QEMU reconnects only at the switchover.
 pub(crate) async fn check_no_other_destination(
     source: &GuestExport,
     version: &VolumeVersion,
@@ -102,15 +103,14 @@ pub(crate) async fn check_no_other_destination(
     if version.successor.as_ref().is_none_or(|name| *name == source.guest.to_string()) {
         return Ok(());
     }
-    let deadline = Instant::now() + DISCONNECTION_TIMEOUT;
-    // Only the controller knows the connections.
-    let may_be_connected = |volume: VolumeReport| {
-        volume.controller.is_none() || volume.has_connected_client(ClientRole::Successor)
-    };
-    while may_be_connected(read_volume().await?) {
+    let deadline = Instant::now() + EXIT_PROOF_TIMEOUT;
+    // Without the controller's answer, the config can be older than `version`.
+    let may_have_record =
+        |volume: VolumeReport| volume.controller.is_none() || volume.has_recorded_successor();
+    while may_have_record(read_volume().await?) {
         if Instant::now() >= deadline {
             return Err(ApiError::refused(format!(
-                "the destination of another migration is connected to it. If that migration has \
+                "the destination of another migration may still run. If that migration has \
                  failed, run `qvol volume migrate {} --cancel`",
                 source.volume_name
             )));

@@ -53,8 +53,19 @@ pub fn describe_clients(
 }
 
 impl VolumeReport {
-    pub fn has_connected_client(&self, role: ClientRole) -> bool {
-        self.clients.iter().any(|it| it.role == role && it.is_connected)
+    /// Whether a migration's destination has connected, and has not ended. It may hold the guest.
+    pub fn has_recorded_successor(&self) -> bool {
+        self.successor.as_ref().is_some_and(|it| it.client.is_some())
+    }
+
+    /// Returns what ends the record of a writer that has exited.
+    pub fn describe_writer_remedy(&self) -> String {
+        match self.has_recorded_successor() {
+            true => {
+                "let its migration's destination write (a handover would revoke that too)".into()
+            }
+            false => format!("run `qvol volume handover {}`", self.name),
+        }
     }
 }
 
@@ -108,6 +119,13 @@ pub fn diagnose_guest_node(
     let (name, host) = (&report.name, format_frontend(survey, frontends, id));
     let process = if id.is_frontend() { "`qvol attach`" } else { "node" };
     let (cause, action) = match is_down {
+        true if report.has_recorded_successor() => (
+            format!("its migration's source has no I/O, because its {process} {host} is down"),
+            format!(
+                "start the {process} on {host} or, if the guest has moved, {}",
+                report.describe_writer_remedy()
+            ),
+        ),
         true => (
             format!("its guest has no I/O, because its {process} {host} is down"),
             format!(

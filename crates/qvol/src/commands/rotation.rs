@@ -11,7 +11,9 @@ use std::{
 
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
-use qvol_admin::{CertificateReport, Client, ClientReport, ClientRole, HostReport, HostState};
+use qvol_admin::{
+    CertificateReport, Client, ClientReport, ClientRole, HostReport, HostState, VolumeReport,
+};
 use qvol_catalog::IntentKind;
 use qvol_core::{ClientId, NodeId, Peer};
 use qvol_transport::credentials::{Authority, CA_CERTIFICATE_FILE, CA_KEY_FILE, Role};
@@ -180,10 +182,10 @@ impl RotationArgs {
 
 /// Returns what ends the wait for a client with `role` that has exited. A handover fences the writer,
 /// and so suits no other role.
-fn describe_remedy(role: ClientRole, volume_name: &str) -> String {
+fn describe_remedy(role: ClientRole, volume: &VolumeReport) -> String {
     match role {
-        ClientRole::Writer => format!("run `qvol volume handover {volume_name}`"),
-        ClientRole::Successor => format!("run `qvol volume migrate {volume_name} --cancel`"),
+        ClientRole::Writer => volume.describe_writer_remedy(),
+        ClientRole::Successor => format!("run `qvol volume migrate {} --cancel`", volume.name),
         ClientRole::Reader | ClientRole::Fenced => {
             "pass --force once only ended clients are listed".into()
         }
@@ -222,7 +224,7 @@ fn list_absent_clients(
     for volume in connect_client(config)?.list_volumes()? {
         let name = &volume.name;
         for client in volume.clients.iter().filter(|client| client.role != ClientRole::Fenced) {
-            let remedy = describe_remedy(client.role, name);
+            let remedy = describe_remedy(client.role, &volume);
             if let Some(frontend) = find_absent_frontend(client, reports) {
                 blockers.push(format!(
                     "`qvol attach` {frontend} serves {name}, and is not connected: start it with a new \

@@ -135,7 +135,7 @@ fn check_storage_copy(client: &Client, disk: &DomainDisk) -> anyhow::Result<()> 
     let volume = client.get_selected_volume(&disk.export.to_selector())?;
     // The alias would fail the copy of such a target too, but without this advice.
     ensure!(
-        volume.has_connected_client(ClientRole::Writer),
+        volume.clients.iter().any(|it| it.role == ClientRole::Writer && it.is_connected),
         "cannot tell whether the guest already uses {name}, whose writer is not connected. If --xml moves \
          the guest to that volume, run `qvol volume handover {name}`, and put the printed export name \
          in that XML. Otherwise repeat the migration after the guest's next I/O on that disk"
@@ -187,7 +187,7 @@ fn declare_migrations(
         {
             continue;
         }
-        // libvirt ends a destination before a retry, so a connected one belongs to another migration, or
+        // libvirt ends a destination before a retry, so a recorded one belongs to another migration, or
         // is the running guest itself.
         let destination = client.declare_sole_migration(export)?;
         if destination == *export {

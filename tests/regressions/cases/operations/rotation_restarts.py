@@ -1,6 +1,7 @@
 """A CA rotation keeps waiting for a TLS guest or a frontend while that is disconnected."""
 
 from harness.deployment import Deployment
+from harness.guests import INCOMING, get_export, run_migration
 from harness.processes import get_program, read_log, run_command
 from harness.qemu import Qemu
 from harness.verdicts import check_promise, register_case, require_condition
@@ -128,3 +129,27 @@ def reader_ends_after_its_frontend():
     activate = start_activation(cluster)
     wait_for_blocker(activate, "serves disk, and is not connected")
     check_promise("handover" not in read_log("activate"), read_log("activate"))
+
+
+@register_case()
+def source_is_killed_after_migration():
+    """The dead source stays the writer until the guest writes. A handover would revoke that guest."""
+    cluster = Deployment()
+    cluster.create_volume()
+    options = f"--tcp --tls-directory {issue_certificate(cluster, 'vm', 'nbd-client')}"
+    source = Qemu(cluster.get_qemu_arguments(f"--node node1 {options}"), ())
+    source.complete_io("aio_write 0 4k")
+    prepare_rotation(cluster)
+    issue_certificate(cluster, "vm", "nbd-client")
+    command = f"volume migrate disk --from {get_export(source.disk_arguments)} --node node2 {options}"
+    destination = Qemu(cluster.read_json(command)["qemu_arguments"], INCOMING)
+    run_migration(source, destination)
+    source.kill_process()
+    activate = start_activation(cluster)
+    wait_for_blocker(activate, "is not connected to node1")
+    advice = read_log("activate")
+    check_promise(
+        "volume handover" not in advice and "destination write" in advice, advice
+    )
+    destination.complete_io("aio_write 0 4k")
+    check_promise(activate.wait(60) == 0, f"activate says {read_log('activate')!r}")

@@ -16,6 +16,7 @@ from harness.guests import (
     migrate_guest,
     run_migration,
     start_cluster,
+    start_destination,
     start_guest,
 )
 from harness.nbd_client import HandshakeRefused, NbdClient
@@ -130,6 +131,37 @@ def controller_crashes_as_source_exits():
         )
 
 
+def run_hook(cluster, config_path, export):
+    """Runs it as libvirt does on the destination of a migration, live or offline."""
+    source = f"<source protocol='nbd' name='{export}'><host transport='unix'/></source>"
+    xml = f"<domain><devices><disk>{source}</disk></devices></domain>"
+    command = (cluster.program, "--config", config_path, "libvirt-hook")
+    return run_command(*command, "vm", "migrate", "begin", input=xml, check=False)
+
+
+@register_case("unix", "tcp")
+def hook_runs_beside_disconnected_destination(transport):
+    """The incoming QEMU sends no request, so it does not reconnect to its restarted node."""
+    cluster = start_cluster(5)
+    source = start_guest(cluster, SOURCE, transport)
+    check_io(source, "aio_write -P 1 0 4k")
+    destination = start_destination(cluster, source, DESTINATION, transport)
+    cluster.restart_nodes(DESTINATION)
+
+    def is_disconnected():
+        clients = cluster.show_volume().get("clients", [])
+        return [it["is_connected"] for it in clients if it["role"] == "successor"] == [
+            False
+        ]
+
+    require_condition(is_disconnected, 30, "the disconnection")
+    result = run_hook(cluster, cluster.config_path, get_export(source.disk_arguments))
+    check_promise("--cancel" in result.text, f"the hook gave {result.text!r}")
+    run_migration(source, destination)
+    source.quit_process()
+    check_io(destination, "aio_read -P 1 0 4k", "aio_write -P 2 0 4k")
+
+
 @register_case(timeout=300)
 def destination_connects_during_hook():
     """A declared destination connects before each packet of a second migration's hook in turn."""
@@ -144,8 +176,6 @@ def destination_connects_during_hook():
         )
     config_path = cluster.config_path.with_name("proxied.toml")
     config_path.write_text(config)
-    command = (cluster.program, "--config", config_path, "libvirt-hook")
-    disk = f"<disk><source protocol='nbd' name='{export}'><host transport='unix'/></source></disk>"
 
     def check_hook(packet_index):
         """Returns whether the hook has sent that many packets."""
@@ -161,8 +191,7 @@ def destination_connects_during_hook():
 
         for proxy in proxies:
             proxy.on_client_data = connect_destination
-        xml = f"<domain><devices>{disk}</devices></domain>"
-        result = run_command(*command, "vm", "migrate", "begin", input=xml, check=False)
+        result = run_hook(cluster, config_path, export)
         fences = cluster.show_volume()["fenced_clients"]
         check_promise(
             not fences and (not destinations or "another migration" in result.text),

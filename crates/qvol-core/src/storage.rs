@@ -55,11 +55,25 @@ pub struct Progress {
 
 impl Progress {
     /// Bounds `applied`. Forgetting a range is safe: a resync copies its blocks again.
-    pub(crate) const MAX_RANGE_COUNT: usize = 256;
+    const MAX_RANGE_COUNT: usize = 256;
 
     /// Returns the highest index through which no write is missing.
     pub fn get_complete_index(&self) -> LogIndex {
         self.applied.get(&1).map_or(0, |indexes| indexes.end - 1)
+    }
+
+    /// Returns the index from which the `applied` ranges omit no write that the replica has. A range is
+    /// forgotten only below twice as many others, and late entries join few of those.
+    pub(crate) fn find_first_exact_index<'a>(
+        mut applied: impl DoubleEndedIterator<Item = &'a Range<LogIndex>>,
+    ) -> LogIndex {
+        applied.nth_back(Self::MAX_RANGE_COUNT / 2).map_or(1, |indexes| indexes.start)
+    }
+
+    /// Returns the committed indexes that the replica is certain to lack, in order.
+    pub(crate) fn list_gaps(&self) -> Box<[Range<LogIndex>]> {
+        let exact = Self::find_first_exact_index(self.applied.iter())..self.commit_index + 1;
+        if exact.is_empty() { Box::default() } else { self.applied.gaps(&exact).collect() }
     }
 
     /// Records that `indexes` are applied.

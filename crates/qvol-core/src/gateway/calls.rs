@@ -294,6 +294,7 @@ impl Gateway {
     /// Returns `None` if the host's only copy may be on a disk that is opening or hung.
     fn list_copies(&self, volume: VolumeId) -> Option<Reply> {
         let replicas = self.shards.find_statuses(&self.context, volume);
+        let replicas = replicas.map(|replica| self.mark_blocked_replica(replica));
         let states = self.shards.list_states(&self.context);
         let (replicas, hung): (Vec<_>, Vec<_>) =
             replicas.partition(|replica| replica.is_running(&states));

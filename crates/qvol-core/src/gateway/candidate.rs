@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crate::{
     ConfigVersion, Endpoint, Entry, Epoch, Location, LogIndex, Member, Message, NodeId, Promise,
-    ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, VolumeConfig, WitnessReport,
-    WitnessedStamp,
+    ReplicaAddress, ReplicaId, ReplicaReply, ReplicaRequest, RollbackEvidence, VolumeConfig,
+    WitnessReport, WitnessedStamp,
     context::{Context, Timer},
     flow::Backoff,
     incident::check_invariant,
@@ -118,7 +118,7 @@ impl Candidate {
                     };
                     is_election_due || (self.handover_from.is_some() && elapsed < timeout)
                 }
-                // A quorum that lacks an unreadable entry would lack it under a new epoch too, and
+                // A quorum that lacks a write or its data would lack it under a new epoch too, and
                 // each new promise fails a `qvol volume recover` that is being confirmed.
                 Phase::Prepare { .. } => {
                     elapsed < PREPARE_TIMEOUT
@@ -341,6 +341,23 @@ impl Candidate {
         promises.values().any(|(_, promise)| promise.needs_all_voters)
     }
 
+    fn has_all_voters(&self) -> bool {
+        let mut voters = self.config.voters.iter().chain(&self.config.next_voters);
+        voters.all(|voter| self.get_promise(*voter).is_some())
+    }
+
+    /// Whether a quorum has promised, and lacks a committed write that another voter may supply. One
+    /// of its disks was rolled back, though no stamp shows which.
+    pub fn lacks_write_of_other_voter(&self) -> bool {
+        let Phase::Prepare { promises, .. } = &self.phase else { return false };
+        let promises = || promises.values().map(|(_, promise)| promise);
+        let commit_index = promises().map(|promise| promise.commit_index).fold(0, u64::max);
+        let is_valid = |entry: &Entry| self.config.epoch_history.is_valid(entry.epoch, entry.index);
+        self.config.has_quorum(|member| self.get_promise(member).is_some())
+            && !self.has_all_voters()
+            && RollbackEvidence::lacks_commit(promises(), commit_index, is_valid)
+    }
+
     /// Returns `None` until a quorum has promised.
     fn build_takeover(&self, context: &mut Context) -> Option<Takeover> {
         let Phase::Prepare { promises: promises_by_replica, .. } = &self.phase else { return None };
@@ -348,8 +365,7 @@ impl Candidate {
         let commit_index = promises().map(|promise| promise.commit_index).max()?;
         let is_valid = |entry: &Entry| self.config.epoch_history.is_valid(entry.epoch, entry.index);
         let copies = EntryCopies::new(promises().flat_map(|it| &it.tail).filter(|it| is_valid(it)));
-        let has_all_voters = (self.config.voters.iter().chain(&self.config.next_voters))
-            .all(|voter| self.get_promise(*voter).is_some());
+        let has_all_voters = self.has_all_voters();
         // The wait ends before the promises' grace period, after which a rival would start.
         if !has_all_voters
             && self.needs_all_voters()
@@ -368,7 +384,7 @@ impl Candidate {
         let is_usable = |member| {
             self.get_promise(member).is_some_and(|promise| promise.tail.iter().all(is_known))
         };
-        if !self.config.has_quorum(is_usable) {
+        if !self.config.has_quorum(is_usable) || self.lacks_write_of_other_voter() {
             return None;
         }
         // Commits are in index order, so nothing past the first hole was acknowledged.

@@ -11,7 +11,7 @@ use super::{
     controller::Controller,
 };
 use crate::{
-    Epoch, VolumeConfig, VolumeId, compute_name_hash,
+    Epoch, ReplicaCondition, ReplicaStatus, VolumeConfig, VolumeId, compute_name_hash,
     timing::{LEASE_INTERVAL, RETRANSMIT_INTERVAL},
 };
 
@@ -56,6 +56,22 @@ impl Gateway {
         if self.candidates.contains_key(&volume) || self.shards.has_replica(volume) {
             self.elections.awaited.insert(volume, self.context.now);
         }
+    }
+
+    /// Shows a replica as lost while its election waits for the holder of a committed write. That one
+    /// may never return, and `qvol volume recover` refuses a volume that has an intact majority.
+    pub(super) fn mark_blocked_replica(&self, mut status: ReplicaStatus) -> ReplicaStatus {
+        if status.condition == ReplicaCondition::Intact
+            && status.controller_absence.is_some()
+            && self
+                .candidates
+                .get(&status.volume)
+                .is_some_and(Candidate::lacks_write_of_other_voter)
+        {
+            let reason = "the voters that answer lack a committed write, so one was rolled back";
+            status.condition = ReplicaCondition::Lost(reason.into());
+        }
+        status
     }
 
     pub(super) fn start_new_elections(&mut self) {

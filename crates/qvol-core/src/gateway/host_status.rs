@@ -81,6 +81,8 @@ impl Gateway {
             free_bytes: disks().map(|disk| disk.space.free_bytes).sum(),
             is_full: first_disk.is_some() && disks().all(|disk| disk.space.is_full),
         };
+        let replicas =
+            self.shards.list_statuses(context, first_volume, scope, MAX_PAGE_CONFIG_COUNT + 1);
         Some(Box::new(HostStatus {
             host: context.directory.get_own_host()?.clone(),
             uptime: self.clock.get_uptime(),
@@ -93,12 +95,7 @@ impl Gateway {
             volumes: (self.list_volume_statuses(first_volume, |name| scope.includes(name)))
                 .take(MAX_PAGE_CONFIG_COUNT + 1)
                 .collect(),
-            replicas: self.shards.list_statuses(
-                context,
-                first_volume,
-                scope,
-                MAX_PAGE_CONFIG_COUNT + 1,
-            ),
+            replicas: replicas.into_iter().map(|it| self.mark_blocked_replica(it)).collect(),
             attachments: (self.frontend.list_statuses(context, first_volume))
                 .filter(|attachment| scope.includes(&attachment.name))
                 .take(MAX_PAGE_CONFIG_COUNT + 1)

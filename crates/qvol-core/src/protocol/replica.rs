@@ -267,7 +267,7 @@ pub struct Credit {
     pub backlog_count: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub commit_index: LogIndex,
     pub complete_index: LogIndex,
@@ -302,9 +302,12 @@ pub struct ReplicaReport {
     /// No source has answered the replica's chunk requests for a minute. A wait for its turn does not count.
     #[serde(default)]
     pub is_resync_stalled: bool,
-    /// How many committed indexes in a row the replica lacks after `complete_index`.
+    /// For earlier controllers: how many committed indexes in a row the replica lacks after `complete_index`.
     #[serde(default)]
     pub gap_length: u64,
+    /// The committed indexes that the replica is certain to lack, in order.
+    #[serde(default)]
+    pub gaps: Box<[Range<LogIndex>]>,
 }
 
 impl ReplicaReport {

@@ -16,9 +16,9 @@ use super::{
 };
 use crate::{
     BlockContent, BlockRun, Credit, Endpoint, Entry, Epoch, Lease, Location, LogIndex,
-    MAX_ENTRY_BLOCKS, Message, NodeId, Promise, Query, REPLICA_COUNT, RecordKey, ReplicaAddress,
-    ReplicaCondition, ReplicaId, ReplicaReply, ReplicaReport, ReplicaRequest, Storage,
-    VolumeConfig, Weight, incident::check_invariant, is_valid_range,
+    MAX_ENTRY_BLOCKS, Message, NodeId, Progress, Promise, Query, REPLICA_COUNT, RecordKey,
+    ReplicaAddress, ReplicaCondition, ReplicaId, ReplicaReply, ReplicaReport, ReplicaRequest,
+    Storage, VolumeConfig, Weight, incident::check_invariant, is_valid_range,
 };
 
 /// A promise with more data is repeated only once it is known to be lost.
@@ -630,6 +630,7 @@ impl Replica {
                 let committed = 1..progress.commit_index + 1;
                 progress.applied.gaps(&committed).next().map_or(0, |gap| gap.end - gap.start)
             }),
+            gaps: disk.storage.get_progress(self.id).map(Progress::list_gaps).unwrap_or_default(),
         }
     }
 

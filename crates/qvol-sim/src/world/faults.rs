@@ -128,6 +128,15 @@ impl World {
         }
     }
 
+    /// Ends a resync without its data, as one from a rolled-back quorum did in earlier releases.
+    pub fn mark_complete(&mut self, member: Member) {
+        let commit_index = self.get_progress(member).expect("the node runs").commit_index;
+        let storage =
+            self.get_storage_mut(self.get_node_index(member.node)).expect("the node runs");
+        storage.backend.mark_complete(member.replica, commit_index);
+        storage.backend.request_sync();
+    }
+
     /// Zeroes `block` unnoticed, as a device can if 0.1.0 stored it and it has the CRC32C of zeroes.
     pub fn zero_legacy_block(&mut self, member: Member, block: u64) {
         let mut run = self.inspect_blocks(member, block + 1).remove(block as usize);

@@ -141,8 +141,8 @@ fn a_volume_that_waits_because_its_replicas_disagree_names_the_diverged_one() {
     });
 }
 
-/// Leaves B and C complete without the write to X that only A holds, and A stopped.
-pub fn lose_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
+/// Stops A with a write to X that C knows to be committed, and reverts B, which stays off.
+pub fn leave_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
     let client = cluster.attach_writer(A);
     let resync = cluster.block_resync(ANY);
     cluster.run_for(from_millis(1200));
@@ -156,10 +156,17 @@ pub fn lose_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
     cluster.cut_power(A);
     cluster.restore_snapshot(snapshot);
     cluster.remove_rules(&[resync, isolation[0], isolation[1]]);
+    value
+}
+
+/// Leaves B and C complete without the write to X that only A holds, and A stopped.
+fn lose_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
+    let value = leave_write_below_the_commit_index(cluster);
+    let member = cluster.get_member(C);
+    cluster.mark_complete(member);
     cluster.start_node(B);
     cluster.run_for(TIMEOUT);
     assert_ne!(cluster.read_via(B, X), value);
-    // The read and the resync both wait for A, and the resync then for the next lease.
     cluster.run_for(from_millis(500));
     assert!(!cluster.is_stale(B) && !cluster.is_stale(C));
     value

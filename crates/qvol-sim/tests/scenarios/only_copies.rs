@@ -8,7 +8,7 @@ use qvol_sim::Damage;
 use crate::{
     cluster::*,
     divergence::{
-        get_condition, leave_commits_only_on_a, lose_write_below_the_commit_index,
+        get_condition, leave_commits_only_on_a, leave_write_below_the_commit_index,
         run_divergent_scenario, write_via,
     },
     writer_role::hand_over,
@@ -88,25 +88,37 @@ fn a_write_that_only_a_tail_holds_is_kept_if_any_host_shows_the_rollback() {
 }
 
 #[test]
-fn a_replaced_holder_is_kept_although_its_commits_are_in_the_history() {
+fn a_holder_whose_commits_are_in_the_history_is_not_replaced() {
     run_divergent_scenario(5, |cluster| {
-        let holder = cluster.get_member(A);
         let isolation = cluster.partition(&[B], &[D, E]);
-        lose_write_below_the_commit_index(cluster);
-        outlast_evidence_of_a(cluster, 6);
+        let value = leave_write_below_the_commit_index(cluster);
+        cluster.start_node(B);
+        let reader = cluster.add_client(B, VOLUME);
+        let read = cluster.start_read(reader, X);
+        cluster.check_blocked(read, TIMEOUT);
         cluster.remove_rules(&isolation);
-        replace_a_with_d(cluster);
-        assert_eq!(start_holder(cluster, holder), Some(ReplicaCondition::Diverged));
+        cluster.check_blocked(read, build_options().settings.replace_delay * 2);
+        assert_eq!(cluster.list_voters(), [A, B, C]);
+        cluster.start_node(A);
+        assert_eq!(cluster.finish_read(read), value);
     });
 }
 
 #[test]
 fn a_holder_that_returns_as_a_member_restores_the_write_without_a_witness() {
     run_divergent_scenario(3, |cluster| {
-        let value = lose_write_below_the_commit_index(cluster);
+        let value = leave_write_below_the_commit_index(cluster);
+        cluster.partition(&[A], &[B]);
+        cluster.start_node(B);
+        let reader = cluster.add_client(C, VOLUME);
+        let read = cluster.start_read(reader, X);
         // More starts than a disk's history holds.
-        outlast_evidence_of_a(cluster, 70);
+        for _ in 0..70 {
+            cluster.check_blocked(read, from_millis(6000));
+            cluster.restart(B);
+        }
         cluster.restore_all();
+        assert_eq!(cluster.finish_read(read), value);
         cluster.run_for(TIMEOUT);
         assert_eq!(cluster.read_via(B, X), value);
     });

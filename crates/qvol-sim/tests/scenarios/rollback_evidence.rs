@@ -4,7 +4,10 @@
 
 use std::{cell::Cell, time::Duration};
 
-use qvol_core::{Call, HostCall, ReplicaCondition, Reply, VolumeId};
+use qvol_core::{
+    Call, CommandOutcome, HostCall, ReplicaAction, ReplicaCommand, ReplicaCondition, ReplicaStatus,
+    Reply, VolumeId,
+};
 use qvol_sim::Damage;
 
 use crate::{
@@ -714,4 +717,173 @@ fn a_reverted_machine_loses_no_write_of_a_voter_that_returns_without_evidence() 
             }
         }
     }
+}
+
+/// Leaves the returned value of X only on A, which has no stamp of the reverted B. No node has power.
+/// With `has_older_gap`, C also lacks an earlier write that B has.
+fn revert_b_without_stamp(cluster: &mut Cluster, write_count: usize, has_older_gap: bool) -> Value {
+    let client = cluster.attach_writer(A);
+    cluster.write(client, X);
+    cluster.block_resync(ANY);
+    if has_older_gap {
+        cluster.write_without(&[C], client, Z);
+        cluster.write(client, Y);
+    }
+    cluster.run_for(from_millis(1000));
+    cluster.cut_power(C);
+    cluster.run_for(from_millis(5000));
+    let snapshot = cluster.take_snapshot(B).unwrap();
+    let value = cluster.write(client, X);
+    (1..write_count).for_each(|_| _ = cluster.write(client, Y));
+    cluster.remove_client(client);
+    cluster.list_nodes().for_each(|node| cluster.cut_power(node));
+    cluster.restore_snapshot(snapshot);
+    value
+}
+
+#[test]
+fn a_majority_that_lacks_a_committed_write_waits_for_its_holder() {
+    for (nodes, has_older_gap, controller) in [
+        (&[A, B, C][..], false, A),
+        (&[A, B, C], false, B),
+        (&[A, B, C], true, C),
+        (&[A, B], false, A),
+        (&[A, B], true, B),
+    ] {
+        run_scenario(|cluster| {
+            let value = revert_b_without_stamp(cluster, 3, has_older_gap);
+            nodes.iter().for_each(|node| cluster.start_node(*node));
+            let client = cluster.attach_writer(controller);
+            assert_eq!(cluster.read(client, X), value);
+            cluster.run_for(from_millis(500));
+            cluster.cut_power(A);
+            cluster.remove_all_rules();
+            cluster.start_node(C);
+            let reader = cluster.add_client(B, VOLUME);
+            let read = cluster.start_read(reader, X);
+            cluster.check_blocked(read, TIMEOUT * 2);
+            cluster.start_node(A);
+            assert_eq!(cluster.finish_read(read), value);
+        });
+    }
+}
+
+/// Writes Y without the first of `nodes` and Z without the second, `gap_count` times. Returns the last values.
+fn write_with_gaps(
+    cluster: &mut Cluster,
+    client: ClientIndex,
+    nodes: [NodeIndex; 2],
+    gap_count: usize,
+) -> [Value; 2] {
+    let rules = [(nodes[0], Y), (nodes[1], Z)].map(|(node, block)| {
+        let filter =
+            match_request!(Append { entry, .. } if entry.operation.get_blocks().start == block);
+        cluster.intercept(Action::Drop, ANY, &[node], filter)
+    });
+    let values = (0..gap_count).map(|_| [Y, Z].map(|block| cluster.write(client, block))).last();
+    cluster.run_for(from_millis(2000));
+    cluster.remove_rules(&rules);
+    let range_count = cluster.get_progress(cluster.get_member(nodes[0])).unwrap().applied.len();
+    assert!(range_count >= gap_count.min(256), "{range_count} ranges");
+    values.unwrap_or_default()
+}
+
+/// A full voter reports before a lease has told it the commit index.
+#[test]
+fn a_full_voter_does_not_resync_from_a_reverted_one_before_the_holder_reports() {
+    run_scenario(|cluster| {
+        let value = revert_b_without_stamp(cluster, 3, false);
+        cluster.remove_all_rules();
+        cluster.set_disk_conditions(C, DiskConditions { is_full: true, ..Default::default() });
+        let reports = cluster.intercept(Action::Drop, &[A], ANY, match_reply!(Report(_)));
+        [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
+        cluster.run_for(TIMEOUT);
+        cluster.remove_rules(&[reports]);
+        cluster.run_for(TIMEOUT);
+        assert!([B, C].into_iter().all(|node| cluster.read_via(node, X) == value));
+    });
+}
+
+#[test]
+fn other_gaps_do_not_hide_a_write_that_a_majority_lacks() {
+    // A report has the last 129 gaps.
+    for (has_older_gap, newer_gap_count) in [(true, 0), (false, 140)] {
+        run_scenario(|cluster| {
+            let value = revert_b_without_stamp(cluster, 3, has_older_gap);
+            [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
+            let client = cluster.attach_writer(B);
+            write_with_gaps(cluster, client, [C, A], newer_gap_count);
+            cluster.run_for(from_millis(500));
+            let rule = cluster.intercept(Action::Drop, ANY, &[A], match_request!(Query { .. }));
+            let read = cluster.start_read(client, X);
+            cluster.check_blocked(read, from_millis(3000));
+            cluster.remove_rules(&[rule]);
+            assert_eq!(cluster.finish_read(read), value);
+        });
+    }
+}
+
+/// Beyond 256 ranges, both forget that they have some of the same writes.
+#[test]
+fn two_stale_voters_with_hundreds_of_gaps_serve_without_the_third() {
+    for gap_count in [1, 127, 130, 300] {
+        run_scenario(|cluster| {
+            let client = cluster.attach_writer(A);
+            let resync = cluster.block_resync(ANY);
+            let values = write_with_gaps(cluster, client, [B, C], gap_count);
+            cluster.run_for(from_millis(500));
+            cluster.cut_power(A);
+            let start_time = cluster.get_time();
+            assert_eq!([Y, Z].map(|block| cluster.read_via(B, block)), values);
+            assert!(cluster.get_time() - start_time < from_millis(3000));
+            cluster.remove_rules(&[resync]);
+            cluster.run_until(TIMEOUT, |world| {
+                let members = [B, C].map(|node| world.list_replicas(VOLUME, node)[0]);
+                let mut progresses = members.iter().filter_map(|it| world.get_progress(*it));
+                progresses.all(|it| it.get_complete_index() == it.commit_index)
+            });
+        });
+    }
+}
+
+#[test]
+fn a_majority_that_lacks_a_committed_write_can_be_recovered() {
+    for controller in [A, B] {
+        run_divergent_scenario(3, |cluster| {
+            revert_b_without_stamp(cluster, 3, false);
+            [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
+            let client = cluster.attach_writer(controller);
+            cluster.remove_client(client);
+            cluster.run_for(from_millis(500));
+            cluster.cut_power(A);
+            cluster.remove_all_rules();
+            cluster.run_for(TIMEOUT * 3);
+            let replicas = [B, C].map(|node| cluster.get_host_status(node).replicas.remove(0));
+            assert!(!ReplicaStatus::has_majority(replicas.iter()));
+            // The operator confirms the plan late.
+            cluster.run_for(TIMEOUT * 2);
+            let (expected, action) = (replicas[1].version, ReplicaAction::recover_as(VolumeId(7)));
+            let command = ReplicaCommand { expected, action, is_cancelled: false };
+            let reply = cluster.call_host(C, HostCall::CommandReplica(command));
+            assert_eq!(reply, Ok(Reply::Outcome(CommandOutcome::Done)));
+        });
+    }
+}
+
+/// An expected failure. B and C see what they see if the write was never acknowledged.
+/// See `journal/bugs/reverted-machine-beats-voter-without-stamp.md`.
+#[test]
+#[should_panic(expected = "the acknowledged write is lost")]
+fn a_tail_entry_survives_its_holder_and_controller_failing_in_the_takeover() {
+    run_divergent_scenario(3, |cluster| {
+        let value = revert_b_without_stamp(cluster, 1, false);
+        cluster.intercept(Action::Drop, &[B, C], ANY, match_request!(Prepare));
+        let appends = cluster.intercept(Action::Drop, &[A], ANY, match_request!(Append { .. }));
+        [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
+        cluster.wait_for_match(appends);
+        cluster.run_for(from_millis(100));
+        cluster.cut_power(A);
+        cluster.remove_all_rules();
+        assert_eq!(cluster.read_via(B, X), value, "the acknowledged write is lost");
+    });
 }

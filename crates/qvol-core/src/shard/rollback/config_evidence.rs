@@ -59,25 +59,33 @@ impl RollbackEvidence {
         commit_index: LogIndex,
         is_valid: impl Fn(&crate::Entry) -> bool,
     ) {
-        let mut held = RangeSet::new();
         for (Endpoint { node, .. }, promise) in promises.clone() {
             if let Some(history) = promise.cohort_history.get_restarts(MAX_BOOT_COUNT) {
                 self.disks.retain(|(other, _)| other != node);
                 push_bounded(&mut self.disks, (*node, history), MAX_DISK_COUNT);
             }
-            let tail = promise.tail.iter().filter(|entry| is_valid(entry));
-            let tail = tail.map(|entry| entry.index..entry.index.saturating_add(1));
-            let ranges = promise.applied_indexes.iter().cloned().chain(tail);
-            held.extend(ranges.filter(|indexes: &Range<LogIndex>| !indexes.is_empty()));
         }
-        // Every committed index is on a quorum, and so on one member of any other, unless that
-        // member has forgotten ranges to bound their number.
-        let is_exact = promises
-            .into_iter()
-            .all(|(_, promise)| promise.applied_indexes.len() < Progress::MAX_RANGE_COUNT / 2);
-        if is_exact && held.gaps(&(1..commit_index + 1)).next().is_some() {
+        if Self::lacks_commit(promises.map(|(_, promise)| promise), commit_index, is_valid) {
             self.count = self.count.saturating_add(1);
         }
+    }
+
+    /// Whether `quorum` proves a rollback. Every committed index is on a quorum, and so on one member
+    /// of any other.
+    pub(crate) fn lacks_commit<'a>(
+        quorum: impl Iterator<Item = &'a Promise>,
+        commit_index: LogIndex,
+        is_valid: impl Fn(&crate::Entry) -> bool,
+    ) -> bool {
+        let mut held = RangeSet::new();
+        for promise in quorum {
+            let unknown = 1..Progress::find_first_exact_index(promise.applied_indexes.iter());
+            let tail = promise.tail.iter().filter(|entry| is_valid(entry));
+            let tail = tail.map(|entry| entry.index..entry.index.saturating_add(1));
+            let ranges = promise.applied_indexes.iter().cloned().chain(tail).chain([unknown]);
+            held.extend(ranges.filter(|indexes: &Range<LogIndex>| !indexes.is_empty()));
+        }
+        held.gaps(&(1..commit_index + 1)).next().is_some()
     }
 
     /// Whether the volume has gone on from a rolled-back disk since it had the evidence `older`.

@@ -203,8 +203,7 @@ impl Read {
         empty_sources: &[Member],
     ) -> Option<Outcome> {
         let is_quorum = |has_reply: &dyn Fn(Member) -> bool| {
-            self.config.has_quorum(has_reply)
-                && !group.lacks_write_of_other_voter(context, has_reply)
+            self.config.has_quorum(has_reply) && !group.may_lack_write(context, has_reply)
         };
         if let (Some(changes), Purpose::Client { read, .. }) = (&self.changes, &self.purpose) {
             let has_reply = |member| changes.has_reply(member);

@@ -87,8 +87,8 @@ impl Follower {
         self.refused_since
     }
 
-    pub fn get_report(&self) -> Option<ReplicaReport> {
-        self.report
+    pub fn get_report(&self) -> Option<&ReplicaReport> {
+        self.report.as_ref()
     }
 
     pub fn is_lost(&self) -> bool {
@@ -100,7 +100,7 @@ impl Follower {
     }
 
     pub(super) fn is_stalled(&self) -> bool {
-        self.report.is_some_and(|report| report.is_stalled)
+        self.get_report().is_some_and(|report| report.is_stalled)
     }
 
     pub fn is_complete(&self, context: &Context) -> bool {
@@ -195,7 +195,7 @@ impl Follower {
     }
 
     pub fn is_full(&self) -> bool {
-        self.report.is_some_and(|report| report.is_full)
+        self.get_report().is_some_and(|report| report.is_full)
     }
 
     /// Whether the member can store new data now. One whose disk hangs still answers leases.
@@ -204,7 +204,7 @@ impl Follower {
     }
 
     pub fn lacks_image(&self) -> bool {
-        self.report.is_some_and(|report| report.lacks_image)
+        self.get_report().is_some_and(|report| report.lacks_image)
     }
 
     pub fn is_following(&self) -> bool {
@@ -213,11 +213,17 @@ impl Follower {
 
     /// Whether the member has reported a committed write that it lacks.
     pub(super) fn has_hole(&self) -> bool {
-        self.report.is_some_and(|report| report.complete_index < report.commit_index)
+        self.get_report().is_some_and(|report| report.complete_index < report.commit_index)
+    }
+
+    /// Whether the member has reported that it lacks the committed `index`.
+    pub(super) fn lacks_index(&self, index: LogIndex) -> bool {
+        let gaps = self.get_report().map_or(&[][..], |report| &report.gaps);
+        gaps.get(gaps.partition_point(|gap| gap.end <= index)).is_some_and(|gap| gap.start <= index)
     }
 
     pub fn get_complete_index(&self) -> LogIndex {
-        self.report.map_or(0, |report| report.complete_index)
+        self.get_report().map_or(0, |report| report.complete_index)
     }
 
     pub fn get_state(&self, context: &Context) -> MemberState {

@@ -24,7 +24,8 @@ pub(crate) struct Group {
     /// The latest proposed config.
     config: Arc<VolumeConfig>,
     proposed_at: Duration,
-    started_at: Duration,
+    /// The commit index of the takeover.
+    first_commit_index: LogIndex,
     /// The latest config on a quorum. `None` until the takeover's own config is.
     committed_config: Option<Arc<VolumeConfig>>,
     /// The members of both configs.
@@ -40,7 +41,7 @@ impl Group {
         let mut group = Self {
             config: Arc::default(),
             proposed_at: now,
-            started_at: now,
+            first_commit_index: last_index,
             committed_config: None,
             followers: Vec::new(),
             voter_sets: Vec::new(),
@@ -213,30 +214,42 @@ impl Group {
         self.verified_quorum = None;
     }
 
-    /// Whether a quorum lacks a committed write that another voter may supply. Only a rollback causes
-    /// that, so such a quorum must not answer a read or resync from itself.
-    pub fn lacks_write_of_other_voter(
+    fn has_voter(&self, predicate: impl Fn(&Follower) -> bool) -> bool {
+        self.followers
+            .iter()
+            .any(|it| predicate(it) && self.config.has_voter(it.get_member().replica))
+    }
+
+    /// Whether all members of a quorum have reported that they lack one committed write, which another
+    /// voter may supply. Only a rollback causes that, so they are no majority until that voter returns.
+    pub(super) fn lacks_write_of_other_voter(
         &self,
-        context: &Context,
-        is_in_quorum: impl Fn(Member) -> bool,
+        is_in_quorum: impl Fn(&Follower) -> bool,
     ) -> bool {
-        let voters =
-            || self.followers.iter().filter(|it| self.config.has_voter(it.get_member().replica));
-        // A member that has not reported yet may lack any write.
-        let mut common_gap = 0..LogIndex::MAX;
-        let quorum = voters().filter(|it| is_in_quorum(it.get_member()));
-        for report in quorum.filter_map(Follower::get_report) {
-            let gap_end = report.complete_index.saturating_add(report.gap_length);
-            common_gap = common_gap.start.max(report.complete_index)..common_gap.end.min(gap_end);
-        }
-        // Its first reply to a new controller can be the last of the three.
-        let is_early = context.get_elapsed(self.started_at) < context.settings.failure_timeout;
-        let may_answer = |voter: &Follower| {
-            voter.is_reachable(context)
-                || (is_early && !voter.is_lost() && voter.get_heard_at().is_none())
+        let stale =
+            self.followers.iter().filter(|it| it.has_hole()).filter_map(Follower::get_report);
+        let quorum = || self.followers.iter().filter(|it| is_in_quorum(it));
+        // If their gaps intersect, the start of one lies in all.
+        stale.clone().count() > 1
+            && self.has_voter(|it| !is_in_quorum(it))
+            && (stale.flat_map(|report| &report.gaps))
+                .any(|gap| quorum().all(|it| it.lacks_index(gap.start)))
+    }
+
+    /// Whether a quorum must not answer a read or a resync from itself: it lacks a write of another voter,
+    /// has yet to report its gaps, or has too many to report and another voter can answer.
+    pub fn may_lack_write(&self, context: &Context, is_in_quorum: impl Fn(Member) -> bool) -> bool {
+        let is_in_quorum = |it: &Follower| is_in_quorum(it.get_member()) && !it.is_lost();
+        let quorum = || self.followers.iter().filter(|it| is_in_quorum(it));
+        let has_reported = |it: &Follower| {
+            it.get_report().map_or(0, |report| report.commit_index) >= self.first_commit_index
         };
-        !common_gap.is_empty()
-            && voters().any(|it| !is_in_quorum(it.get_member()) && may_answer(it))
+        let omits_gap =
+            |it: &Follower| it.has_hole() && !it.lacks_index(it.get_complete_index() + 1);
+        let can_answer = |it: &Follower| it.is_reachable(context) && !it.is_stalled();
+        self.lacks_write_of_other_voter(is_in_quorum)
+            || (!quorum().all(has_reported) && self.has_voter(|it| !is_in_quorum(it)))
+            || (quorum().any(omits_gap) && self.has_voter(|it| !is_in_quorum(it) && can_answer(it)))
     }
 
     /// Returns the sources from which `target` is to resync, if it is stale and there are enough.
@@ -275,7 +288,7 @@ impl Group {
             sources.push(voter.get_member());
             let is_source = |member| member == target || sources.contains(&member);
             if self.has_quorum(|other| is_source(other.get_member()))
-                && !self.lacks_write_of_other_voter(context, is_source)
+                && !self.may_lack_write(context, is_source)
             {
                 return Some(ResyncOrder { sources, is_quorum: true, rank });
             }

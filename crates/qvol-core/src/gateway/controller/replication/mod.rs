@@ -182,6 +182,7 @@ impl Replication {
         self.group.get_committed_config().is_some()
             && !context.incidents.is_stopped(self.get_config().volume)
             && self.group.has_quorum(|follower| follower.is_reachable(context))
+            && !self.group.lacks_write_of_other_voter(|follower| follower.is_reachable(context))
             && delay < self.group.get_commit_timeout(context, self.log.get_commit_index() + 1)
     }
 
@@ -409,13 +410,13 @@ impl Replication {
         self.record_refusal(&report);
         let follower = &mut self.group.get_followers_mut()[follower_index];
         let had_hole = follower.has_hole();
-        follower.report = Some(report);
+        follower.report = Some(report.clone());
         follower.window.record_report(&report, context.now);
         let has_new_hole = follower.has_hole() && !had_hole;
         let is_rested = follower.skipped_until.is_some_and(|until| context.now >= until);
         let index = self.log.get_commit_index() + 1;
         let has_queued =
-            |follower: &Follower| follower.report.is_some_and(|it| it.has_queued(index));
+            |follower: &Follower| follower.get_report().is_some_and(|it| it.has_queued(index));
         if report.has_queued(index)
             && self.group.has_quorum(|other| other.has_acknowledged(index) || has_queued(other))
         {

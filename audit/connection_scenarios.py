@@ -46,9 +46,9 @@ def delay_writes_in_proxy(nemesis: Nemesis, volume: str) -> None:
     """A proxy holds writes while their client reconnects and overwrites them: on that node, then on another."""
     cluster, recorder, node = nemesis.cluster, nemesis.recorder, nemesis.choose_node()
     proxy = Proxy(cluster.nodes[node]["nbd_address"])
-    client = nemesis.replace_writer(
-        volume, node, f"nbd://{proxy.address}/{volume}@proxied"
-    )
+    # The ID becomes a former holder, which the volume's next handover fences.
+    export = f"{volume}@proxied{next(nemesis.client_numbers)}"
+    client = nemesis.replace_writer(volume, node, f"nbd://{proxy.address}/{export}")
     for target in (node, nemesis.choose_node(node)):
         recorder.stop_requests(client)
         proxy.hold_requests()

@@ -1,5 +1,6 @@
 """Checks a soak's resource samples for growth, and for what an idle cluster still holds."""
 
+from itertools import accumulate
 from statistics import median_high
 from typing import Any
 
@@ -14,17 +15,34 @@ GROWTH_LIMITS = {
     "thread_count": 4,
     "surplus_replica_count": 2,
     "other_file_count": 3,
-    "unreferenced_kib": 40 * 1024,
+    "unreferenced_kib": 16 * 1024,
+    "excess_file_kib": 40 * 1024,
 }
+# With their slack, the data files may have this multiple of their data: docs/storage.md#free-space.
+MAX_FILE_FACTOR = 4
 # The pool of disk workers follows the load, so only its idle size shows a leak.
-IDLE_LIMITS = {"memory_kib": 48 * 1024, "worker_count": 8}
+# The program's own pages are left out: 32 MiB of a release build, and more of a debug build.
+IDLE_LIMITS = {"anonymous_kib": 24 * 1024, "worker_count": 8}
 MIN_SAMPLE_COUNT = 8
 MAX_SAMPLE_AGE_SECONDS = 60
 
 
+def add_excess_file_size(samples: list[Sample]) -> list[Sample]:
+    """The bound follows the peak of one process's data so far, since files can shrink much later."""
+    peaks = accumulate((sample["live_kib"] for sample in samples), max)
+    return [
+        sample
+        | {"excess_file_kib": max(0, sample["disk_kib"] - MAX_FILE_FACTOR * peak)}
+        for sample, peak in zip(samples, peaks)
+    ]
+
+
 def group_by_name(samples: list[Sample]) -> dict[str, list[Sample]]:
     names = sorted({sample["name"] for sample in samples})
-    return {name: [s for s in samples if s["name"] == name] for name in names}
+    return {
+        name: add_excess_file_size([s for s in samples if s["name"] == name])
+        for name in names
+    }
 
 
 def compute_quarter_medians(samples: list[Sample], key: str) -> list[int]:
@@ -62,12 +80,16 @@ def list_growth_violations(samples: list[Sample], names: list[str]) -> list[str]
     return violations
 
 
-def list_sampling_violations(samples: list[Sample], end_time: float) -> list[str]:
-    """If sampling stopped early, the quarters would cover only the start of the run."""
-    age = end_time - max((sample["time"] for sample in samples), default=0)
-    if age > MAX_SAMPLE_AGE_SECONDS:
-        return [f"the last sample was taken {age:.0f} s before the end of the load"]
-    return []
+def list_sampling_violations(
+    samples: list[Sample], names: list[str], end_time: float
+) -> list[str]:
+    """If a process's sampling stopped early, its quarters would cover only the start of the run."""
+    last_times = {sample["name"]: sample["time"] for sample in samples}
+    return [
+        f"the last sample of {name} was taken {age:.0f} s before the end of the load"
+        for name in names
+        if (age := end_time - last_times.get(name, 0)) > MAX_SAMPLE_AGE_SECONDS
+    ]
 
 
 def list_idle_violations(samples: list[Sample], replica_count: int) -> list[str]:

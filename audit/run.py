@@ -43,6 +43,9 @@ STORE_FAULTS = ["kill", "stall", "flap", "restore"]
 SOAK_KILLABLE_NODES = NODES[2:]
 # Caches that are full after a minute, so that any later growth is a leak.
 SOAK_SETTINGS = ["block_cache_size=4MiB", "table_cache_size=4MiB"]
+# With this `capacity`, a node's free space depends only on its own files, if its file system has more.
+SOAK_CAPACITY_BYTES = 4 << 30
+SOAK_SETTINGS += [f"capacity={SOAK_CAPACITY_BYTES >> 20}MiB"]
 # A node frees its caches and buffers after 10 s without a request.
 IDLE_SECONDS = 30
 CORES_PER_JOB = 4
@@ -213,11 +216,11 @@ def list_leaks(nemesis: Nemesis, samples: list[Sample]) -> list[str]:
     cluster, end_time = nemesis.cluster, time.time()
     cluster.stop_background_load()
     time.sleep(IDLE_SECONDS)
-    idle_samples = measure_processes(nemesis)
+    idle_samples = measure_processes(nemesis, has_capacity=True)
     print("idle:", *idle_samples, sep="\n")
     names = [f for f in FRONTENDS if f not in SOAK_KILLABLE_NODES]
     return [
-        *list_sampling_violations(samples, end_time),
+        *list_sampling_violations(samples, names, end_time),
         *list_growth_violations(samples, names),
         *list_idle_violations(idle_samples, 3 * len(cluster.volumes)),
     ]
@@ -243,6 +246,11 @@ def main() -> None:
                 [*UNSHARE_COMMAND, sys.executable, *sys.argv, "--in-namespace"],
             )
         report_omission(arguments, "partition", "root, network namespaces and nftables")
+    free_bytes = shutil.disk_usage(tempfile.gettempdir()).free
+    if arguments.soak and free_bytes < 2 * SOAK_CAPACITY_BYTES:
+        sys.exit(
+            f"TMPDIR has {free_bytes=}, and a soak needs {2 * SOAK_CAPACITY_BYTES}"
+        )
     directory = Path(tempfile.mkdtemp(prefix="qvol-audit-"))
     print(f"seed {arguments.seed}; the record and logs are in {directory}", flush=True)
     network = Network(GROUP_IDS.values()) if arguments.in_namespace else None
@@ -260,7 +268,8 @@ def main() -> None:
     try:
         cluster.start((SOAK_SETTINGS if arguments.soak else []) + arguments.set)
         threading.Thread(
-            target=sample_resources, args=(nemesis, resources_path, stop)
+            target=sample_resources,
+            args=(nemesis, arguments.soak, resources_path, stop),
         ).start()
         run_scenarios(nemesis, arguments)
         recorder.finish()

@@ -14,10 +14,16 @@ from leaks import (
 )
 from mapped_files import BLOCK_BYTES
 
+BASE_SAMPLE = {"name": "node", "pid": 1} | dict.fromkeys(
+    [*GROWTH_LIMITS, "disk_kib", "live_kib"], 0
+)
+
 
 def check_series(key, values):
-    base = {"name": "node", "pid": 1} | dict.fromkeys(GROWTH_LIMITS, 0)
-    return list_growth_violations([base | {key: value} for value in values], ["node"])
+    # Without data, the files' whole size is in excess.
+    key = "disk_kib" if key == "excess_file_kib" else key
+    samples = [BASE_SAMPLE | {key: value} for value in values]
+    return list_growth_violations(samples, ["node"])
 
 
 class LeakTest(unittest.TestCase):
@@ -36,9 +42,10 @@ class LeakTest(unittest.TestCase):
         self.assertEqual(len(check_series("pid", [])), 1)
 
     def test_sampling_that_stopped_early_fails(self):
-        samples = [{"time": 1000}, {"time": 1010}]
-        self.assertEqual(list_sampling_violations(samples, 1020), [])
-        self.assertEqual(len(list_sampling_violations(samples, 1100)), 1)
+        samples = [{"name": "node", "time": time} for time in (1000, 1010)]
+        self.assertEqual(list_sampling_violations(samples, ["node"], 1020), [])
+        samples.append({"name": "other", "time": 1090})
+        self.assertEqual(len(list_sampling_violations(samples, ["node"], 1100)), 1)
 
     def test_idle_resources_and_leftover_replicas_fail(self):
         sample = {"name": "node", "replica_count": 3} | IDLE_LIMITS
@@ -55,25 +62,28 @@ class DataDirectoryTest(unittest.TestCase):
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.leaked_paths, self.live_block_counts = [], []
-        self.add_replica()
+        self.occupied_kib = 0
+        self.add_replica(16)
         self.first_sample = self.take_sample(1)
 
-    def add_replica(self, mebibytes=1):
+    def add_replica(self, mebibytes):
         self.live_block_counts.append(mebibytes * 2**20 // BLOCK_BYTES)
         self.grow_file("data-0", mebibytes)
 
-    def grow_file(self, name, mebibytes):
+    def grow_file(self, name, mebibytes, is_counted=True):
+        """`is_counted` says that the node takes the space from its free space."""
+        self.occupied_kib += mebibytes * 1024 * is_counted
         with (self.directory / name).open("ab") as file:
             file.write(b"x" * mebibytes * 2**20)
 
     def take_sample(self, assigned_replica_count):
         files = list(self.directory.iterdir())
-        base = {"name": "node", "pid": 1} | dict.fromkeys(GROWTH_LIMITS, 0)
-        return base | measure_files(
+        return BASE_SAMPLE | measure_files(
             files,
             files + self.leaked_paths,
             self.live_block_counts,
             assigned_replica_count,
+            self.occupied_kib,
         )
 
     def list_failed_keys(self, assigned_replica_count):
@@ -88,11 +98,27 @@ class DataDirectoryTest(unittest.TestCase):
         self.assertEqual(self.list_failed_keys(1), ["surplus_replica_count"])
 
     def test_space_that_is_never_freed_fails(self):
-        self.grow_file("data-0", 41)
+        self.grow_file("data-0", 17)
+        self.assertEqual(self.list_failed_keys(1), ["unreferenced_kib"])
+
+    def test_slack_passes_up_to_its_bound(self):
+        self.grow_file("data-0", 3 * 16, is_counted=False)
+        self.assertEqual(self.list_failed_keys(1), [])
+        self.grow_file("data-0", 41, is_counted=False)
+        self.assertEqual(self.list_failed_keys(1), ["excess_file_kib"])
+
+    def test_slack_that_leaks_fails_although_the_files_do_not_grow(self):
+        self.grow_file("data-0", 3 * 16, is_counted=False)
+        self.first_sample = self.take_sample(1)
+        self.occupied_kib += 17 * 1024
+        self.assertEqual(self.list_failed_keys(1), ["unreferenced_kib"])
+
+    def test_a_growing_file_that_the_node_does_not_count_fails(self):
+        self.grow_file("probe", 17, is_counted=False)
         self.assertEqual(self.list_failed_keys(1), ["unreferenced_kib"])
 
     def test_a_growing_wal_fails(self):
-        self.grow_file("wal", 41)
+        self.grow_file("wal", 17)
         self.assertEqual(self.list_failed_keys(1), ["unreferenced_kib"])
 
     def test_descriptors_of_deleted_files_or_duplicates_fail(self):

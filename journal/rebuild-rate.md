@@ -88,6 +88,8 @@ An idle machine with a real disk has not been measured.
 So the load is not the limit, and neither are the links. A disk copies 200 GB in 6.4 minutes at `resync_max_rate`, and the controllers choose independently, so some disk gets about four
 replicas. The target needs at most two on every source and target. A fleet of 600 hosts has fewer collisions, and has not been run again.
 
+The expected failure `no_target_needs_over_15_minutes_for_a_lost_host` copies 100 MB of each volume, and counts the replicas of the busiest target: four, which need 25 minutes. The whole run would take minutes of CPU.
+
 `benchmarks/rebuild` on tmpfs and ten reserved cores gave 142 to 333 MiB/s idle, and 24 to 31 beside 6,000 writes a second. The rest of the virtual machine was overloaded,
 and the guests' p99 was 17 to 26 ms before the move, so these figures say nothing about the rate.
 

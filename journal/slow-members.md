@@ -99,6 +99,8 @@ link, disk or CPU. It is the bottleneck once a write has waited 15 ms in the con
 In the simulator, one guest with 1 MiB writes at depth 16 waits at most 100 ms for a link, disk or CPU that is 2 to 10,000 times slower, against 28 ms without a fault.
 Four such guests on one node wait up to 0.3 s for a slow link, against 0.11 s. `cargo test -p qvol-sim --test scenarios bottlenecks -- --nocapture` prints each figure.
 
+The simulator does not show [what real nodes take](../docs/stalls.md#slow-replicas), so that miss has no expected failure. The writer's own slow disk costs 70 ms at most there, and a link, disk or CPU that slows down in 14 steps 94 ms.
+
 ## A lagging member and a second failure
 
 On 497 machines, the hottest volumes whose quorum came to need a starved host fell seconds behind. Most of that was the benchmark, which counts from when a write was due: such a volume ran at

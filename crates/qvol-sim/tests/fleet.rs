@@ -2,20 +2,21 @@
 
 use qvol_sim::{FleetOptions, Report, Scenario};
 
+const OPTIONS: FleetOptions = FleetOptions {
+    host_count: 24,
+    rack_count: 12,
+    write_rate: 100,
+    rebuild_mb: 1000,
+    link_mbit: 10_000,
+    seed: 0,
+};
+
 fn run_scenario(scenario: Scenario) -> Report {
-    run_scenario_on_links(scenario, 10_000)
+    run_scenario_on_links(scenario, OPTIONS.link_mbit)
 }
 
 fn run_scenario_on_links(scenario: Scenario, link_mbit: u64) -> Report {
-    let options = FleetOptions {
-        host_count: 24,
-        rack_count: 12,
-        write_rate: 100,
-        rebuild_gb: 1,
-        link_mbit,
-        seed: 0,
-    };
-    let report = scenario.run(&options);
+    let report = scenario.run(&FleetOptions { link_mbit, ..OPTIONS });
     assert!(!report.has_missed_target(), "{scenario:?}\n{report}");
     report
 }
@@ -64,4 +65,17 @@ fn lost_host_is_rebuilt_across_many_hosts() {
 #[test]
 fn stale_majority_is_writable_before_its_resync() {
     run_scenario(Scenario::StaleMajority);
+}
+
+/// An expected failure, but only between 15 and 45 minutes. See `journal/rebuild-rate.md`.
+/// A host that gets three of the replicas cannot copy them in time, so small volumes show it.
+#[test]
+#[should_panic(expected = "the rebuild misses its target")]
+fn no_target_needs_over_15_minutes_for_a_lost_host() {
+    let options = FleetOptions { host_count: 48, write_rate: 40, rebuild_mb: 100, ..OPTIONS };
+    let report = Scenario::LostHost.run(&options);
+    let minutes =
+        report.get_value("busiest target at the highest rate, 200 GB a volume (min)").unwrap();
+    assert!(!report.has_missed_target() && minutes <= 45.0, "{report}");
+    assert!(minutes <= 15.0, "the rebuild misses its target:\n{report}");
 }

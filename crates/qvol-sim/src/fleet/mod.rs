@@ -48,9 +48,9 @@ pub struct FleetOptions {
     /// Guest writes of 4 KiB a second on each host. The peak load is 2000.
     #[arg(long, default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     pub write_rate: u32,
-    /// The GB that each volume holds in `lost-host`. The time for 200 is extrapolated.
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u64).range(1..=200))]
-    pub rebuild_gb: u64,
+    /// The MB that each volume holds in `lost-host`. The time for 200 GB is extrapolated.
+    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u64).range(100..=200_000))]
+    pub rebuild_mb: u64,
     /// The rate of each host's link, in Mbit/s each way.
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(100..=400_000))]
     pub link_mbit: u64,

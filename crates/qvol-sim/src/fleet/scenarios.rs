@@ -1,6 +1,6 @@
 //! The faults that the fleet goes through, and what is measured in each.
 
-use std::{collections::BTreeSet, mem::take, time::Duration};
+use std::{mem::take, time::Duration};
 
 use bytesize::ByteSize;
 use qvol_core::{BLOCK_BYTES, REPLICA_COUNT, ResyncLimits, Settings, VolumeState};
@@ -256,7 +256,8 @@ pub(super) fn run_lost_host(options: &FleetOptions, report: &mut Report) -> Flee
     let mut fleet = start_fleet(options, settings);
     let volumes = (0..fleet.guests.len()).filter(|it| fleet.guests[*it].replica_hosts.contains(&0));
     let volumes = Vec::from_iter(volumes);
-    fleet.fill_volumes(volumes.clone(), options.rebuild_gb * GB);
+    let volume_bytes = options.rebuild_mb * GB / 1000;
+    fleet.fill_volumes(volumes.clone(), volume_bytes);
     fleet.cut_power([0]);
     let quiet = fleet.measure_latencies(REPLACE_DELAY);
     report.add_distribution("write latency until replace_delay", &quiet, MAX_STALL_MILLIS);
@@ -265,17 +266,18 @@ pub(super) fn run_lost_host(options: &FleetOptions, report: &mut Report) -> Flee
     let duration = fleet.wait_until(SECOND / 2, 20 * TIMEOUT, Fleet::is_healthy).as_secs_f64();
     report.add_distribution("write latency in the rebuild", &fleet.latencies, MAX_STALL_MILLIS);
     report.add("replicas rebuilt", volumes.len() as f64);
-    let (mut sources, mut targets) = (BTreeSet::new(), BTreeSet::new());
-    for status in fleet.list_host_statuses() {
-        sources
-            .extend((status.counters.resync_bytes_sent > GB / 2).then_some(status.host.get_id()));
-        targets
-            .extend((status.counters.resync_bytes_received > GB / 2).then_some(status.host.name));
-    }
-    report.add("source hosts", sources.len() as f64);
-    report.add("target hosts", targets.len() as f64);
+    let statuses = fleet.list_host_statuses();
+    let count_copies = |bytes: u64| (bytes + volume_bytes / 2) / volume_bytes;
+    let sent_counts = statuses.iter().map(|it| count_copies(it.counters.resync_bytes_sent));
+    let received_counts = statuses.iter().map(|it| count_copies(it.counters.resync_bytes_received));
+    report.add("source hosts", sent_counts.filter(|count| *count > 0).count() as f64);
+    report.add("target hosts", received_counts.clone().filter(|count| *count > 0).count() as f64);
+    // Unlike the extrapolation below, this bound does not grow as the volumes shrink.
+    let busiest_bytes = received_counts.max().unwrap_or(0) * 200 * GB;
+    let seconds = busiest_bytes as f64 / ResyncLimits::default().max_rate.as_u64() as f64;
+    report.add("busiest target at the highest rate, 200 GB a volume (min)", seconds / 60.0);
     report.add("all redundant after (s)", duration);
-    let minutes = duration / 60.0 * 200.0 / options.rebuild_gb as f64;
+    let minutes = duration / 60.0 * (200 * GB) as f64 / volume_bytes as f64;
     // A smaller fleet has too few hosts to spread 9 TB over.
     let max_minutes = if options.host_count < 600 { f64::INFINITY } else { 30.0 };
     report.add_at_most("the same for 200 GB a volume (min)", minutes, max_minutes);

@@ -31,3 +31,20 @@ That is unproven: 101 runs that aimed at this window did not repeat it. This cas
 change in the call that the thread waited for. Neither had failed.
 
 **Not covered.** An idle machine, on which a test can be faster than it expects.
+
+## After 0bf81189
+
+These ran on four cores, beside builds and soaks on the same cores.
+
+| Tests | Runs | Failures |
+|---|---|---|
+| 30 cases that were added after 5fcbc93c | 300 | 0 |
+| `missed_deletion_beside_silent_voter`, in further runs | 20 | 0 |
+| `late_stale_voters` | 60 | 0. One run missed its fault, and the runner allows five attempts |
+| The other cases that can miss their fault, except one of `discard_space_checks` | 95 | 0, and none missed it |
+| `partitions::` | 28 | 0 |
+| `many_frontends_behind_one_relay` | 5 | 0 |
+| `many_readers_of_limited_volume`, one at a time | 8 | 0. The longest waits were 8 to 19 s, against its limit of 30 |
+| The same, three at a time beside a build and two soaks | 6 | 6 |
+
+Those six served 260 to 475 reads a second instead of 2,000, so the backlog alone took 27 to 49 s. The case now logs that rate. The runner gives it four cores of its own, so it is unchanged.

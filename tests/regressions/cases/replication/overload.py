@@ -36,16 +36,17 @@ def measure_longest_read(clients, depth, block_count):
         selector.register(client.socket, selectors.EVENT_READ, client)
         for _ in range(depth):
             send_read(client)
-    deadline = time.monotonic() + 40
+    deadline, reply_count = time.monotonic() + 40, 0
     while time.monotonic() < deadline:
         for key, _ in selector.select(0.1):
-            reply = key.data.receive_reply()
+            reply, reply_count = key.data.receive_reply(), reply_count + 1
             assert reply.errno == 0
             longest_wait = max(
                 longest_wait,
                 time.monotonic() - start_times.pop((key.data, reply.cookie)),
             )
             send_read(key.data)
+    log_message(f"{reply_count / 40:.0f} reads a second")
     return max(longest_wait, time.monotonic() - min(start_times.values()))
 
 

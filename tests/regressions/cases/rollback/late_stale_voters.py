@@ -49,8 +49,10 @@ def read_during_resync(variant):
     for _ in range(10):
         time.sleep(0.4)
         cluster.signal_nodes(signal.SIGSTOP, "node1")
-        threading.Timer(0.2, resume_holder, [time.monotonic()]).start()
+        timer = threading.Timer(0.2, resume_holder, [time.monotonic()])
+        timer.start()
         labels.append(client.read_label(3000))
+    timer.join()
     if max(pause_seconds) > 0.5:
         raise Skipped("node1 may have been silent for failure_timeout")
     check_promise(set(labels) == {"new"}, f"the block 'new' reads as {labels}")

@@ -9,7 +9,7 @@
 **Fix.** The controller records which full members had not accepted an entry. It aborts a refused entry once no quorum is available without them.
 The repeated write then needs their acceptance, so the aborts cannot repeat.
 
-**Still open.** A write of a partial block gets its index after its base is read, and carries no such record. Its entry is recovered as before.
+A write of a partial block needed [another fix](partial-write-beside-full-members-blocks-volume.md).
 
 **Cost.** While such an entry is in flight, its controller claims progress for 2 s longer.
 

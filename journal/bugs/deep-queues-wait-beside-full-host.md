@@ -1,9 +1,24 @@
-# Writes wait over 10 s beside a full host and repeated failures (open)
+# Deep queues waited without a limit across repeated shortages
 
-**Found by** two independent model-run tests of full disks, in six of seven recorded runs of one.
+**Found by** independent model-run tests of full disks.
 
-**Symptom.** With deep queues beside a full host, and kills, pauses and cuts of another in quick succession, writes waited 11 to 23 s. The one that was traced spanned four short failures. No write was lost.
+**Symptom.** With deep queues beside a full host, and kills, pauses and cuts of another in quick succession, writes waited 11 to 23 s.
+With no fault, on full hosts where a neighbor trimmed 2 MiB every 3 s, 32 MiB of queued writes waited 46 s. No write was lost.
 
-**Cause.** Unknown. No run had a control. A write's wait for space may start again with each takeover.
+**Cause.** The 5 s before `ENOSPC` belonged to the shortage, not to the write. They started again whenever a majority had room for a moment, and at each [abort](crash-beside-full-member-blocks-live-controller.md).
+Such a moment serves only a part of a deep queue. In a recorded run, the first write of each volume completed within 0.8 s of the member's return, so the long waits were sums of short outages.
 
-**Test.** None: no case with a single fault shows it.
+**Fix.** A write that has waited through one shortage gets no new timeout: it fails in the next, once it is 5 s old. The frontend already sends its age. A controller's successor on the same node inherits the time of the last shortage.
+A shortage that only a stalled disk causes still takes its whole 5 s.
+
+**Rejected.** The age alone. After an outage or under a rate limit, a write is old before it meets a shortage. It would fail if the full host returned a moment ahead of the other.
+
+**Cost.** Such writes get `ENOSPC`, although they would have succeeded later.
+
+**Still open.** A member counts as absent only after its failure timeout, which repeated failures raise to 3 s. Shorter failures are no shortage, so their waits still add up, as they would beside a dead host.
+With failures of 1 to 4 s, 0.3 to 2 s apart, writes waited up to 12.5 s.
+
+**Aborts on a host that hovers at full.** With the third host dead, 12 volumes made 4 to 5 aborts a second in all. Each follows a report of room, and entries that were admitted on it.
+The volumes kept committing, and the only harm seen was the restarted timeout.
+
+**Tests.** The scenarios `full_member_stalls::a_deep_queue_*` and `a_write_gets_the_whole_timeout_after_an_outage`, and the case `flapping_shortages`. `…_across_brief_failures_of_a_member` is an expected failure.

@@ -27,5 +27,9 @@ A later independent model-run test found that `snapshot delete`, `volume handove
 | Moving the controller to the full host, so that one crash spares it or both copies | Built, and dropped. The handover itself recovers entries, so it blocked scenarios that had passed. It would first have to drain the log, and it does not help after a power loss |
 | Recording each commit on the full member first, so that a takeover may drop the rest | The decision would have one copy, or cost two more round trips. It also needs a new feature level |
 
+**Why no takeover can serve them.** Let A have the entry, C be full, and B be silent. A and C cannot tell whether B has it too, and so whether it was acknowledged. A read must therefore return it.
+If B lacks it and A's disk is then lost, B and C must still return it, because one lost replica may cost nothing. So C needs its data before that read, and every fix must act before the crash:
+reserve 4 MiB for each replica and refill that before further writes, or acknowledge a write only once C has recorded its commit. In `power_loss`, C fills only after the crash, so the latter would apply to every write of every volume.
+
 **Tests.** `failover_beside_full_member`, and the scenarios `*recovered_entr*`. The expected failures are `power_loss.written_blocks`, and
 `overcommitted_disks.takeovers_beside_full_member.reads`, whose block may be one in flight. 011c162 fails both too, and then serves no read of any of their volumes (one run each).

@@ -1,11 +1,16 @@
-# Beside a full member, a slow disk with room causes ENOSPC (open)
+# Beside a full member, a slow disk with room caused ENOSPC
 
 **Found by** an independent model-run test of the core.
 
 **Symptom.** One member is full, and another's disk takes 300 ms for each request. With eight writers, new data got `ENOSPC` in 5 of 10 runs, although two members had room.
 
-**Cause.** A member [has no room](write-hung-beside-full-and-hung-disk.md) while it reports a stall, which is a sync of over 0.5 s. A report does not tell a slow disk from a hung one.
+**Cause.** A member [had no room](write-hung-beside-full-and-hung-disk.md) while it reported a stall, which is a sync of over 0.5 s. A report did not tell a slow disk from a hung one.
 
-**Not tried.** A flag for progress in the report. The controller skips a stalled member, so that alone should only turn the error into the long wait of 011c162.
+**Fix.** A report says whether the disk makes progress at its recent rate, and such a member has room. It is still skipped, so overwrites go to the full member.
+A write that the full one declines is admitted for the slow one, which gets it as it gets any late entry.
 
-**Test.** `full_and_hung_members.slow_disk_is_not_hung`, an expected failure.
+**Rejected.** Not skipping the slow member would give its latency to all overwrites. Waiting for the end of its stall has no limit if another volume keeps the disk busy.
+
+**Cost.** One field, which 011c162 ignores. Its members still have no room during a stall. Writes that follow new data in the log wait for the slow disk.
+
+**Tests.** `full_and_hung_members.slow_disk_is_not_hung`, and the scenario `new_data_goes_to_a_slow_disk_beside_a_full_one`.

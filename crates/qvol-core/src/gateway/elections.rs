@@ -151,15 +151,16 @@ impl Gateway {
         }
     }
 
-    pub(super) fn start_controller(&mut self, mut takeover: Takeover) {
+    pub(super) fn start_controller(&mut self, takeover: Takeover) {
         let volume = takeover.config.volume;
-        if let Some(predecessor) = self.controllers.remove(&volume) {
-            predecessor.abort_entries(&mut takeover);
-        }
         self.candidates.remove(&volume);
         self.active_controllers.insert(volume);
         self.controller_names.insert((compute_name_hash(&takeover.config.name), volume));
-        self.controllers.insert(volume, Controller::new(&mut self.context, takeover));
+        let controller = match self.controllers.remove(&volume) {
+            Some(predecessor) => predecessor.into_successor(&mut self.context, takeover),
+            None => Controller::new(&mut self.context, takeover),
+        };
+        self.controllers.insert(volume, controller);
     }
 
     pub(super) fn start_candidacy(

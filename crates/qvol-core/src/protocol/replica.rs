@@ -308,6 +308,9 @@ pub struct ReplicaReport {
     /// The committed indexes that the replica is certain to lack, in order.
     #[serde(default)]
     pub gaps: Box<[Range<LogIndex>]>,
+    /// The disk makes progress at its recent rate, and has not just refused an entry. So a stall is no hang.
+    #[serde(default)]
+    pub is_progressing: bool,
 }
 
 impl ReplicaReport {

@@ -524,7 +524,12 @@ impl Replica {
                 // A shorter tail may make room for the entry's next attempt.
                 disk.storage.commit_entries(self.id, commit_index);
                 let report = self.build_report(context, disk);
-                let report = ReplicaReport { is_stalled: true, queued_index: 0, ..report };
+                let report = ReplicaReport {
+                    is_stalled: true,
+                    is_progressing: false,
+                    queued_index: 0,
+                    ..report
+                };
                 return Some(ReplicaReply::Report(report));
             }
             self.unreadable_indexes.retain(|other| *other != index);
@@ -611,6 +616,7 @@ impl Replica {
             accepts_overwrites: disk.storage.accepts_overwrites(),
             // A stalled member is skipped, which counts towards `replace_delay` even if it is idle.
             is_stalled: disk.is_stalled(context) || disk.is_hung(context),
+            is_progressing: disk.is_progressing(context) && !disk.is_hung(context),
             queued_index: disk.find_queued_index(context, self.id).unwrap_or(0),
             credit: Credit {
                 queue_time: disk.writes.get_queue_time(context.now),

@@ -304,8 +304,12 @@ impl<S: Storage> Disk<S> {
     pub fn find_queued_index(&self, context: &Context, replica: ReplicaId) -> Option<LogIndex> {
         let held_index = self.writes.find_held_indexes(replica).map(|indexes| *indexes.end());
         let index = held_index.or_else(|| Some(self.queued_indexes.get(&replica)?.1));
-        let timeout = STALL_TIMEOUT + 2 * self.writes.get_service_time();
-        index.filter(|_| !self.lacks_progress(context, timeout))
+        index.filter(|_| self.is_progressing(context))
+    }
+
+    /// Whether the syncs finish at the disk's recent rate, however low that is.
+    pub fn is_progressing(&self, context: &Context) -> bool {
+        !self.lacks_progress(context, STALL_TIMEOUT + 2 * self.writes.get_service_time())
     }
 
     pub fn is_slow(&self, context: &Context) -> bool {

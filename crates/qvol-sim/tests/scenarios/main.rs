@@ -19,6 +19,7 @@ mod early_failover;
 mod feature_levels;
 mod flow_faults;
 mod full_disks;
+mod full_member_stalls;
 mod guests;
 mod hung_shards;
 mod idle;

@@ -165,6 +165,32 @@ fn a_learner_that_waits_for_its_turn_at_its_sources_is_kept() {
     assert!(guests.iter().all(|guest| cluster.get_config(guest.volume).learners.len() == 1));
 }
 
+/// The same, but each source lacks a write, so every chunk is requested from both.
+#[test]
+fn a_learner_that_waits_for_its_turn_at_a_quorum_of_sources_is_kept() {
+    const GUEST_HOST: NodeIndex = 6;
+    let mut settings = Settings::default();
+    (settings.resync.min_rate.0, settings.resync.max_rate.0) = (MIB / 16, MIB / 16);
+    let options = WorldOptions { settings, host_count: 7, ..build_options() };
+    let mut cluster = Cluster::new(options, MIB);
+    let guests = Guest::start_all(&mut cluster, 6 * MIB, &[GUEST_HOST; 3]);
+    guests.iter().for_each(|guest| fill_volume(&mut cluster, guest.client, 6 * MIB));
+    cluster.block_resync(&[A, B]);
+    for guest in &guests {
+        cluster.write_without(&[A], guest.client, X);
+        cluster.run_for(SECOND * 3);
+        cluster.write_without(&[B], guest.client, Y);
+    }
+    cluster.cut_power(C);
+    cluster.run_for(SECOND * 2);
+    for (guest, node) in guests.iter().zip([D, E, F]) {
+        let call = cluster.build_move(C, node);
+        cluster.call_volume(GUEST_HOST, guest.volume, call).unwrap();
+    }
+    cluster.run_for(SECOND * 85);
+    assert!(guests.iter().all(|guest| cluster.get_config(guest.volume).learners.len() == 1));
+}
+
 #[test]
 fn a_learner_leaves_a_source_with_corrupt_blocks() {
     let mut cluster = start_cluster(8 * MIB, 16 * MIB);

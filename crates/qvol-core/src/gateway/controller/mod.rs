@@ -176,9 +176,12 @@ impl Controller {
             || self.replication.needs_abort(context)
     }
 
-    /// See [`Replication::abort_entries`].
-    pub fn abort_entries(self, takeover: &mut Takeover) {
-        self.replication.abort_entries(takeover);
+    /// Returns this controller's successor on the same node. See [`Replication::abort_entries`].
+    pub fn into_successor(self, context: &mut Context, mut takeover: Takeover) -> Self {
+        self.replication.abort_entries(&mut takeover);
+        let mut successor = Self::new(context, takeover);
+        successor.writes.space_checks.last_blocked_at = self.writes.space_checks.last_blocked_at;
+        successor
     }
 
     /// See [`Sessions::invite_owner_once`].

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use super::{
     confirmations::Confirmations,
-    replication::{Follower, Group, Replication},
+    replication::{Admission, Follower, Group, Replication},
 };
 use crate::{
     BLOCK_BYTES, DISCARD_UNIT_BLOCKS, Extent, Member, Query, ReplicaRequest, Write,
@@ -77,14 +77,22 @@ struct Check {
     discard_queries: BTreeMap<Member, DiscardQuery>,
     /// A redundant write is answered as a read is, once a quorum has confirmed the epoch.
     round: Option<u64>,
+    /// The full members that had not accepted the write at the last poll.
+    excluded_members: Vec<Member>,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct SpaceChecks {
     /// By the number of a queued write.
     checks: BTreeMap<u64, Check>,
+    /// By the number of a write that has passed its check beside a full member, and has no index yet.
+    admissions: BTreeMap<u64, Admission>,
     /// When the current shortage first blocked a write.
     blocked_since: Option<Duration>,
+    /// When any shortage last blocked a write.
+    pub last_blocked_at: Option<Duration>,
+    /// The value of `last_blocked_at` at the start of the current shortage.
+    previously_blocked_at: Option<Duration>,
 }
 
 impl Check {
@@ -160,9 +168,10 @@ impl Check {
             SpaceVerdict::Admit => self.check_discard(context, replication, write.get_blocks()),
             // That member may lack the space for the holes' many versions, which an entry replaces by one.
             SpaceVerdict::Redundant if has_stale_full_member && !units.is_empty() => {
-                let verdict = poll_full_members(context, replication, |context, follower| {
-                    self.poll_discard(context, group, follower, units.clone())
-                });
+                let verdict =
+                    self.poll_full_members(context, replication, |check, context, follower| {
+                        check.poll_discard(context, group, follower, units.clone())
+                    });
                 match verdict {
                     SpaceVerdict::Admit => SpaceVerdict::admit_part(units),
                     SpaceVerdict::Refuse => SpaceVerdict::Redundant,
@@ -183,12 +192,12 @@ impl Check {
         if replication.get_log().has_write_to(&blocks) {
             return SpaceVerdict::Wait;
         }
-        poll_full_members(context, replication, |context, follower| {
+        self.poll_full_members(context, replication, |check, context, follower| {
             if has_all_live_blocks(context, replication.get_group(), follower) {
                 return Some(true);
             }
             let member = follower.get_member();
-            self.poll_member(context, replication, member, blocks.clone(), Allocation::Data)
+            check.poll_member(context, replication, member, blocks.clone(), Allocation::Data)
         })
     }
 
@@ -202,13 +211,12 @@ impl Check {
             return SpaceVerdict::Wait;
         };
         let group = replication.get_group();
-        let verdict =
-            poll_full_members(context, replication, |context, follower| match has_all_live_blocks(
-                context, group, follower,
-            ) {
+        let verdict = self.poll_full_members(context, replication, |check, context, follower| {
+            match has_all_live_blocks(context, group, follower) {
                 true => Some(true),
-                false => self.poll_discard(context, group, follower, blocks.clone()),
-            });
+                false => check.poll_discard(context, group, follower, blocks.clone()),
+            }
+        });
         if verdict == SpaceVerdict::Admit { SpaceVerdict::admit_part(blocks) } else { verdict }
     }
 
@@ -285,16 +293,13 @@ impl Check {
         context: &mut Context,
         replication: &Replication,
         write: &Write,
-        excluded_members: &mut Vec<Member>,
     ) -> SpaceVerdict {
-        poll_full_members(context, replication, |context, follower| {
+        self.poll_full_members(context, replication, |check, context, follower| {
             let (member, blocks) = (follower.get_member(), write.get_blocks());
-            let result = match follower.get_report().is_some_and(|it| it.accepts_overwrites) {
-                true => self.poll_member(context, replication, member, blocks, Allocation::Data),
+            match follower.get_report().is_some_and(|it| it.accepts_overwrites) {
+                true => check.poll_member(context, replication, member, blocks, Allocation::Data),
                 false => Some(false),
-            };
-            excluded_members.extend((result != Some(true)).then_some(member));
-            result
+            }
         })
     }
 }
@@ -307,42 +312,56 @@ fn has_all_live_blocks(context: &Context, group: &Group, follower: &Follower) ->
         && config.snapshots.list_cuts().next().is_none()
 }
 
-/// A member with a stalled disk counts as absent. A full one also reports a stall for each entry that it refuses.
+/// A member with a hung disk counts as absent. A full one also reports a stall for each entry that it refuses.
 pub(super) fn is_available(context: &Context, follower: &Follower) -> bool {
     follower.accepts_new_data(context) || (follower.is_full() && follower.is_reachable(context))
 }
 
-/// Decides whether a quorum has space for a write. `poll` returns the answer of a reachable full member.
-fn poll_full_members(
-    context: &mut Context,
-    replication: &Replication,
-    mut poll: impl FnMut(&mut Context, &Follower) -> Option<bool>,
-) -> SpaceVerdict {
-    let group = replication.get_group();
-    // The entries that a skipped or stalled member holds up go to a full one, and would use up its reserve.
-    let is_keeping_up = |it: &Follower| it.is_keeping_up(replication.get_log().get_commit_index());
-    if group.has_quorum(|it| it.accepts_new_data(context) && is_keeping_up(it)) {
-        return SpaceVerdict::Admit;
-    }
-    let (mut results, is_short) = (BTreeMap::new(), group.is_space_short(context));
-    for follower in group.get_followers() {
-        let result = if follower.accepts_new_data(context) {
-            (is_short || is_keeping_up(follower)).then_some(true)
-        } else if is_available(context, follower) {
-            poll(context, follower)
+impl Check {
+    /// Decides whether a quorum has space for a write. `poll` returns the answer of a reachable full member.
+    fn poll_full_members(
+        &mut self,
+        context: &mut Context,
+        replication: &Replication,
+        mut poll: impl FnMut(&mut Self, &mut Context, &Follower) -> Option<bool>,
+    ) -> SpaceVerdict {
+        let group = replication.get_group();
+        self.excluded_members.clear();
+        // The entries that a skipped or stalled member holds up go to a full one, and would use up its reserve.
+        let is_keeping_up =
+            |it: &Follower| it.is_keeping_up(replication.get_log().get_commit_index());
+        if group.has_quorum(|it| it.accepts_new_data(context) && is_keeping_up(it)) {
+            return SpaceVerdict::Admit;
+        }
+        let (mut results, is_short) = (BTreeMap::new(), group.is_space_short(context));
+        for follower in group.get_followers() {
+            let result = if follower.accepts_new_data(context) {
+                (is_short || is_keeping_up(follower)).then_some(true)
+            } else if is_available(context, follower) {
+                poll(self, context, follower)
+            } else {
+                Some(false)
+            };
+            if follower.is_full() && result != Some(true) {
+                self.excluded_members.push(follower.get_member());
+            }
+            results.insert(follower.get_member(), result);
+        }
+        // A slow disk may stay skipped, so it gets the writes that no other quorum has space for.
+        let is_slow = |it: &Follower| it.is_stalled() && it.accepts_new_data(context);
+        let uses_slow =
+            !group.has_quorum(|it| results[&it.get_member()] != Some(false) && !is_slow(it));
+        if group
+            .has_quorum(|it| results[&it.get_member()] == Some(true) || (uses_slow && is_slow(it)))
+        {
+            SpaceVerdict::Admit
+        } else if group.has_quorum(|it| results[&it.get_member()] != Some(false))
+            || !group.has_quorum(|it| is_available(context, it))
+        {
+            SpaceVerdict::Wait
         } else {
-            Some(false)
-        };
-        results.insert(follower.get_member(), result);
-    }
-    if group.has_quorum(|it| results[&it.get_member()] == Some(true)) {
-        SpaceVerdict::Admit
-    } else if group.has_quorum(|it| results[&it.get_member()] != Some(false))
-        || !group.has_quorum(|it| is_available(context, it))
-    {
-        SpaceVerdict::Wait
-    } else {
-        SpaceVerdict::Refuse
+            SpaceVerdict::Refuse
+        }
     }
 }
 
@@ -353,14 +372,14 @@ impl SpaceChecks {
         while let Some(first) = self.checks.first_entry().filter(|it| *it.key() < watermark) {
             first.remove();
         }
+        self.admissions.retain(|number, _| *number >= watermark);
     }
 
     pub fn clear_checks(&mut self) {
         self.checks.clear();
     }
 
-    /// Starts or continues the check of the queued write `number`. `excluded_members` gets the full
-    /// members that were asked about its data and have not accepted it.
+    /// Starts or continues the check of the queued write `number`.
     pub fn check_write(
         &mut self,
         context: &mut Context,
@@ -368,10 +387,11 @@ impl SpaceChecks {
         confirmations: &mut Confirmations,
         number: u64,
         write: &Write,
-        excluded_members: &mut Vec<Member>,
+        get_age: impl FnOnce(&Context) -> Duration,
     ) -> SpaceVerdict {
         let group = replication.get_group();
         let check = self.checks.remove(&number);
+        self.admissions.remove(&number);
         if !group.get_followers().iter().any(Follower::is_full) {
             return SpaceVerdict::Admit;
         }
@@ -379,10 +399,9 @@ impl SpaceChecks {
         let mut verdict = if write.is_zeroing() {
             check.check_zeroing(context, replication, confirmations, write)
         } else {
-            check.check_data(context, replication, write, excluded_members)
+            check.check_data(context, replication, write)
         };
-        if verdict == SpaceVerdict::Refuse
-            && context.get_elapsed(*self.blocked_since.get_or_insert(context.now)) < SPACE_TIMEOUT
+        if verdict == SpaceVerdict::Refuse && !self.has_timed_out(context, group, get_age(context))
         {
             verdict = SpaceVerdict::Wait;
         }
@@ -395,8 +414,38 @@ impl SpaceChecks {
         }
         if verdict == SpaceVerdict::Wait {
             self.checks.insert(number, check);
+        } else if verdict == SpaceVerdict::Admit {
+            let (is_checked, excluded_members) =
+                (group.is_space_short(context), check.excluded_members);
+            self.admissions.insert(number, Admission { is_checked, excluded_members });
         }
         verdict
+    }
+
+    /// Records that a write of `age` finds no space, and returns whether it must fail. One that has waited
+    /// through an earlier shortage gets no new timeout, or shortages that end briefly would block a
+    /// deep queue without a limit.
+    fn has_timed_out(&mut self, context: &Context, group: &Group, age: Duration) -> bool {
+        if self.blocked_since.is_none() {
+            self.previously_blocked_at = self.last_blocked_at;
+        }
+        self.last_blocked_at = Some(context.now);
+        let was_blocked =
+            self.previously_blocked_at.is_some_and(|at| context.get_elapsed(at) <= age);
+        let duration = context.get_elapsed(*self.blocked_since.get_or_insert(context.now));
+        // A disk's stall may be brief, and a new controller has not heard every member yet.
+        let may_have_room = |it: &Follower| {
+            let is_unknown =
+                it.get_heard_at().is_none() && duration < context.settings.failure_timeout;
+            !it.is_full() && (it.is_reachable(context) || is_unknown)
+        };
+        duration >= SPACE_TIMEOUT
+            || (was_blocked && age >= SPACE_TIMEOUT && !group.has_quorum(may_have_room))
+    }
+
+    /// Returns what the last check of write `number` has relied on.
+    pub fn take_admission(&mut self, number: u64) -> Admission {
+        self.admissions.remove(&number).unwrap_or_default()
     }
 
     pub fn handle_discard_check(&mut self, member: Member, token: u64, is_accepted: bool) {

@@ -60,6 +60,13 @@ fn is_valid_write(config: &VolumeConfig, write: &Write) -> bool {
         }
 }
 
+/// Returns how long ago the client submitted the write that has `state`.
+fn get_write_age(context: &Context, state: Option<&WriteState>) -> Duration {
+    let Some(WriteState::Pending(receipt)) = state else { return Duration::ZERO };
+    context.get_elapsed(receipt.received_at)
+        + Duration::from_micros(receipt.share.age_micros.into())
+}
+
 impl Writes {
     pub fn has_queued(&self) -> bool {
         !self.queued.is_empty()
@@ -212,14 +219,13 @@ impl Writes {
                 waiting.push((number, write));
             } else {
                 let size_bytes = config.size_bytes;
-                let mut excluded_members = Vec::new();
                 let verdict = self.space_checks.check_write(
                     context,
                     replication,
                     confirmations,
                     number,
                     &write,
-                    &mut excluded_members,
+                    |context| get_write_age(context, self.results.get(number)),
                 );
                 let operation = match write {
                     _ if verdict == SpaceVerdict::Wait => {
@@ -253,7 +259,6 @@ impl Writes {
                     }
                 };
                 self.append_operation(context, replication, reads, number, operation);
-                replication.record_excluded_members(excluded_members);
             }
         }
         waiting.into_iter().rev().for_each(|write| self.queued.push_front(write));
@@ -313,7 +318,8 @@ impl Writes {
             self.queued.push_back((number, Write::Patch(patch)));
         });
         reads.record_readable_blocks(operation.get_blocks());
-        replication.append_operation(context, number, operation);
+        let admission = self.space_checks.take_admission(number);
+        replication.append_operation(context, number, operation, admission);
     }
 
     /// Drops the old writer's requests. None of them has an index that is not committed.
@@ -349,7 +355,7 @@ mod tests {
         let (mut writes, mut reads) = (Writes::default(), Reads::default());
         writes.reset_writes(&mut context, &replication, &mut reads);
         assert_eq!(context.incidents.list_all(), []);
-        replication.append_operation(&mut context, 1, DISCARD);
+        replication.append_operation(&mut context, 1, DISCARD, Default::default());
         writes.reset_writes(&mut context, &replication, &mut reads);
         assert_violation(&context, "the writer changed with 1 entries uncommitted");
     }

@@ -69,7 +69,12 @@ impl<S: Storage> ReplicaSet<S> {
         let next_block = blocks.start;
         let index = self.scans.iter().position(|it| (it.from, it.address) == (from, address));
         let mut requests = index.map(|index| self.scans.remove(index).requests).unwrap_or_default();
-        if let Some(position) = requests.iter().position(|(other, _)| *other == token) {
+        // A repeated request to a quorum has a new token.
+        let is_same_range = |other: &ReplicaRequest| match other {
+            ReplicaRequest::Scan { query, .. } => query.get_blocks().start == next_block,
+            _ => false,
+        };
+        if let Some(position) = requests.iter().position(|(_, other)| is_same_range(other)) {
             requests.remove(position);
             context.send(from, Message::FromReplica(address, ReplicaReply::ScanQueued { token }));
         }

@@ -16,6 +16,15 @@ use crate::{
 /// How much longer the controller claims progress, so that its takeover precedes any other.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// What a write's check of space has relied on. A partial block gets its index only later.
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Admission {
+    /// The commit needed a full member, which was therefore asked.
+    pub is_checked: bool,
+    /// The full members that have not accepted the write, although a quorum has.
+    pub excluded_members: Vec<Member>,
+}
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Aborts {
     /// The last entry with data that no full member was asked about. Aborting one that an available
@@ -28,20 +37,21 @@ pub(super) struct Aborts {
 }
 
 impl Replication {
-    /// Follows the append of an entry with data.
-    pub(super) fn record_data_entry(&mut self, context: &Context) {
-        if !self.group.is_space_short(context) {
-            self.aborts.unchecked_index = self.log.get_last_index();
+    /// Precedes the append of the entry `index`, which has data.
+    pub(super) fn record_admission(&mut self, index: LogIndex, admission: Admission) {
+        if !admission.is_checked {
+            self.aborts.unchecked_index = index;
+        }
+        if !admission.excluded_members.is_empty() {
+            let commit_index = self.log.get_commit_index();
+            self.aborts.excluded_indexes.retain(|_, index| *index > commit_index);
+            self.aborts.excluded_indexes.insert(admission.excluded_members, index);
         }
     }
 
-    /// Follows the append of an entry that the full `members` have not accepted, although a quorum has.
-    pub fn record_excluded_members(&mut self, members: Vec<Member>) {
-        if !members.is_empty() {
-            let commit_index = self.log.get_commit_index();
-            self.aborts.excluded_indexes.retain(|_, index| *index > commit_index);
-            self.aborts.excluded_indexes.insert(members, self.log.get_last_index());
-        }
+    /// Whether the entry `index`, or a later one, was admitted without a full member's acceptance.
+    pub(super) fn has_exclusion_from(&self, index: LogIndex) -> bool {
+        self.aborts.excluded_indexes.values().any(|last_index| *last_index >= index)
     }
 
     /// Lists the excluded members of the uncommitted entries.

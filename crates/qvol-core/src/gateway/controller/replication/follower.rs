@@ -99,7 +99,7 @@ impl Follower {
         self.is_idle
     }
 
-    pub(super) fn is_stalled(&self) -> bool {
+    pub fn is_stalled(&self) -> bool {
         self.get_report().is_some_and(|report| report.is_stalled)
     }
 
@@ -198,9 +198,10 @@ impl Follower {
         self.get_report().is_some_and(|report| report.is_full)
     }
 
-    /// Whether the member can store new data now. One whose disk hangs still answers leases.
+    /// Whether the member can store new data now, even if slowly. One whose disk hangs still answers leases.
     pub fn accepts_new_data(&self, context: &Context) -> bool {
-        !self.is_full() && !self.is_stalled() && self.is_reachable(context)
+        let is_blocked = self.get_report().is_some_and(|it| it.is_stalled && !it.is_progressing);
+        !self.is_full() && !is_blocked && self.is_reachable(context)
     }
 
     pub fn lacks_image(&self) -> bool {

@@ -21,7 +21,7 @@ use self::{
     log::{Log, PendingEntry},
     send_window::get_buffer_limit,
 };
-pub(super) use self::{follower::Follower, group::Group};
+pub(super) use self::{aborts::Admission, follower::Follower, group::Group};
 use super::membership::is_removed;
 use crate::{
     ConfigVersion, Credit, Entry, Lease, Location, LogIndex, Member, Message, Operation,
@@ -194,18 +194,27 @@ impl Replication {
     }
 
     /// Gives the writer's request `number` the next index.
-    pub fn append_operation(&mut self, context: &mut Context, number: u64, operation: Operation) {
+    pub fn append_operation(
+        &mut self,
+        context: &mut Context,
+        number: u64,
+        operation: Operation,
+        admission: Admission,
+    ) {
         let (epoch, index) = (self.group.get_epoch(), self.log.get_last_index() + 1);
-        let has_data = operation.get_payload_bytes() > 0;
-        self.push_entry(context, Entry { epoch, index, operation }, Some(number));
-        if has_data {
-            self.record_data_entry(context);
+        if operation.get_payload_bytes() > 0 {
+            self.record_admission(index, admission);
         }
+        self.push_entry(context, Entry { epoch, index, operation }, Some(number));
     }
 
-    /// A full member's reserve is kept for the commits that no other quorum can make.
+    /// A full member's reserve is kept for the commits that no other quorum can make. A skipped member
+    /// can make one, because it gets the entries that are late.
     fn skips_full_members(&self, context: &Context, entry: &Entry) -> bool {
-        let can_store = |it: &Follower| it.accepts_new_data(context) && it.is_following();
+        let can_store = |it: &Follower| {
+            it.accepts_new_data(context)
+                && (it.is_following() || self.has_exclusion_from(entry.index))
+        };
         entry.operation.get_payload_bytes() > 0
             && self.group.get_followers().iter().any(Follower::is_full)
             && self.group.has_quorum(can_store)

@@ -81,7 +81,7 @@ fn a_joint_step_commits_entries_only_on_a_majority_of_both_voter_lists() {
     replication.propose_config(&mut context, None, |config| {
         config.next_voters = (1..4).map(build_member).collect();
     });
-    replication.append_operation(&mut context, 7, DISCARD);
+    replication.append_operation(&mut context, 7, DISCARD, Admission::default());
     acknowledge_all(&mut context, &mut replication, &[0, 1]);
     assert!(!replication.commit_entries(&mut context, |_| {}));
     acknowledge_all(&mut context, &mut replication, &[3]);

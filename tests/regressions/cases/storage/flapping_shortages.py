@@ -1,0 +1,38 @@
+"""A shortage of space that ends briefly, again and again, does not restart a write's timeout."""
+
+import itertools
+import time
+
+from harness.blocks import KIB, MIB
+from harness.dev_cluster import DevCluster
+from harness.nbd_client import TRIM, WRITE
+from harness.processes import start_thread
+from harness.verdicts import check_promise, register_case
+
+
+@register_case()
+def deep_queue():
+    """All hosts are full, and another volume trims 2 MiB every 3 s. That frees 32 MiB in 48 s."""
+    cluster = DevCluster(3, {"wal_size": "8MiB", "capacity": "160MiB"})
+    cluster.run_cli("volume create disk --count 2 --size 256MiB")
+    client, neighbor = (
+        cluster.connect_client("node1", f"disk-{it}", 100) for it in (1, 2)
+    )
+    client.write_block(0)
+    for offset in itertools.count(0, MIB):
+        if neighbor.try_request(WRITE, offset, b"x" * MIB) != "done":
+            break
+
+    def trim_periodically():
+        for index in range(50):
+            time.sleep(3)
+            neighbor.try_request(TRIM, index * 2 * MIB, 2 * MIB)
+
+    start_thread(trim_periodically)
+    start_time = time.monotonic()
+    data = b"y" * (256 * KIB)
+    client.run_requests([(WRITE, MIB + it * len(data), data) for it in range(128)], 128)
+    duration = time.monotonic() - start_time
+    check_promise(
+        duration < 20, f"32 MiB of queued writes were answered after {duration:.1f} s"
+    )

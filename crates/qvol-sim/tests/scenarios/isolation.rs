@@ -360,13 +360,13 @@ fn a_slow_majority_with_a_full_wal_serves_45_volumes_at_depth_16_within_10_s() {
     assert!(waits.iter().all(|wait| *wait < 10 * SECOND), "a write waits over 10 s: {waits:?}");
 }
 
-/// As [`measure_slow_majority_waits`], for 8 filled volumes. Returns the longest wait in each of `durations`.
-fn measure_slow_overwrites<const N: usize>(
+/// As [`measure_slow_majority_waits`], for 8 filled volumes. Returns the longest wait.
+fn measure_slow_overwrites(
     size_bytes: u64,
     queue_depth: usize,
     min_append_rate: u64,
-    durations: [Duration; N],
-) -> [Duration; N] {
+    duration: Duration,
+) -> Duration {
     let mut options = build_engine_options(3, EngineOptions::default().wal_bytes);
     options.engine.min_append_rate = min_append_rate;
     let mut cluster = Cluster::new(options, 64 * KIB);
@@ -377,31 +377,24 @@ fn measure_slow_overwrites<const N: usize>(
     cluster.cut_power(C);
     let operation_time = from_millis(10);
     cluster.set_disk_conditions(B, DiskConditions { operation_time, ..Default::default() });
-    let waits = durations.map(|duration| {
-        let period = run_guests(&mut cluster, &mut guests, duration);
-        find_longest_wait(&cluster, &guests, &period)
-    });
+    let period = run_guests(&mut cluster, &mut guests, duration);
     cluster.check_no_request_failed();
-    println!("the longest waits are {waits:?}");
-    waits
+    let longest_wait = find_longest_wait(&cluster, &guests, &period);
+    println!("the longest wait is {longest_wait:?}");
+    longest_wait
 }
 
 /// As for scattered writes to large volumes, each block takes the write-back one operation.
 #[test]
 fn a_slow_majority_serves_overwrites_in_place_within_10_s_during_a_long_write_back() {
-    let [wait] = measure_slow_overwrites(64 * MIB, 16, u64::MAX, [330 * SECOND]);
-    assert!(wait < 10 * SECOND);
+    assert!(measure_slow_overwrites(64 * MIB, 16, u64::MAX, 330 * SECOND) < 10 * SECOND);
 }
 
-/// An expected failure, but only once the appended blocks have fragmented the disk. In place, the queues
-/// alone take it 10 s. See `journal/bugs/slow-disk-admits-nothing-for-minutes.md`.
+/// In place, the queues alone would take the disk 10 s. After 270 s, the appended blocks have fragmented it.
 #[test]
-#[should_panic(expected = "a write waits over 10 s")]
 fn a_slow_majority_appends_dense_overwrites_and_serves_deep_queues_within_10_s() {
-    let (rate, durations) = (EngineOptions::default().min_append_rate, [200 * SECOND; 2]);
-    let [early_wait, late_wait] = measure_slow_overwrites(32 * MIB, 128, rate, durations);
-    assert!(early_wait < 10 * SECOND && late_wait < 60 * SECOND, "{early_wait:?}, {late_wait:?}");
-    assert!(late_wait < 10 * SECOND, "a write waits over 10 s: {late_wait:?}");
+    let rate = EngineOptions::default().min_append_rate;
+    assert!(measure_slow_overwrites(32 * MIB, 128, rate, 400 * SECOND) < 10 * SECOND);
 }
 
 #[test]

@@ -62,6 +62,7 @@ pub struct ClosedGeneration {
     pub state_image: Vec<Mutation>,
     /// See [`crate::EngineOptions::min_append_rate`].
     pub is_burst: bool,
+    pub is_device_slow: bool,
     pub unarchived_ids: Vec<VolumeId>,
     pub salvaged_numbers: BTreeMap<ReplicaId, u32>,
     pub extensions: Extensions,

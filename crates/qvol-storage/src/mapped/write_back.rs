@@ -57,7 +57,7 @@ impl WriteBack {
     /// It writes no block in place at `failed_addresses`, if the disk has the space to move them.
     pub fn new(
         store: &Store,
-        &ClosedGeneration { generation, is_burst, .. }: &ClosedGeneration,
+        &ClosedGeneration { generation, is_burst, is_device_slow, .. }: &ClosedGeneration,
         number: u64,
         spill: Spill,
         failed_addresses: &RangeSet<Address>,
@@ -71,7 +71,7 @@ impl WriteBack {
             remaining_count += replica.count_changes(generation);
             slice_count += usize::from(replica.needs_slice(generation));
         }
-        let can_append = is_burst && store.space.can_append(&store.allocator);
+        let can_append = is_burst && store.space.can_append(&store.allocator, is_device_slow);
         let replicas = store.state.replicas.iter().take_while(|_| can_append);
         let appending_replicas =
             replicas.filter(|(_, it)| it.should_append(generation)).map(|(id, _)| *id).collect();

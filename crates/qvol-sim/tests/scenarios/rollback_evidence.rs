@@ -823,6 +823,22 @@ fn other_gaps_do_not_hide_a_write_that_a_majority_lacks() {
     }
 }
 
+#[test]
+fn a_read_does_not_count_the_replies_that_preceded_a_resync() {
+    run_scenario(|cluster| {
+        let value = revert_b_without_stamp(cluster, 3, false);
+        [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
+        let client = cluster.attach_writer(B);
+        cluster.remove_all_rules();
+        let resync = cluster.block_resync(ANY);
+        cluster.intercept(Action::Drop, ANY, &[A], match_request!(Query { .. }));
+        let read = cluster.start_read(client, X);
+        cluster.check_blocked(read, from_millis(2000));
+        cluster.remove_rules(&[resync]);
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
 /// Beyond 256 ranges, both forget that they have some of the same writes.
 #[test]
 fn two_stale_voters_with_hundreds_of_gaps_serve_without_the_third() {

@@ -29,6 +29,7 @@ pub(super) enum Outcome {
     /// Every copy of the newest version of these blocks is corrupt.
     Corrupt(Vec<Range<u64>>),
     /// A corrupt version is above the read's commit index, so other members may have it in their tails.
+    /// Or the replies may precede a resync.
     Outdated,
 }
 
@@ -49,6 +50,8 @@ pub(super) struct Read {
     pub config: Arc<VolumeConfig>,
     /// That of the proposed config. A reply counts only if no revert has followed.
     pub snapshot_sequence: u64,
+    /// [`Group::get_gap_version`] before any member was asked.
+    pub gap_version: u64,
     pub asked: SmallVec<[Member; 1]>,
     pub started_at: Duration,
     pub asked_at: Duration,
@@ -83,6 +86,7 @@ impl Read {
             query,
             config,
             snapshot_sequence,
+            gap_version: 0,
             asked: SmallVec::new(),
             started_at: context.now,
             asked_at: context.now,
@@ -202,19 +206,21 @@ impl Read {
         group: &Group,
         empty_sources: &[Member],
     ) -> Option<Outcome> {
-        let is_quorum = |has_reply: &dyn Fn(Member) -> bool| {
-            self.config.has_quorum(has_reply) && !group.may_lack_write(context, has_reply)
-        };
+        let has_reply = |member| self.has_reply(member);
+        let has_quorum = self.config.has_quorum(has_reply);
+        let is_outdated = has_quorum && self.gap_version != group.get_gap_version();
+        let is_quorum = has_quorum && !is_outdated && !group.may_lack_write(context, has_reply);
+        let restart = is_outdated.then_some(Outcome::Outdated);
         if let (Some(changes), Purpose::Client { read, .. }) = (&self.changes, &self.purpose) {
-            let has_reply = |member| changes.has_reply(member);
-            let extents = changes.build_extents(is_quorum(&has_reply), read.bytes.clone());
-            return extents.map(Outcome::Changes);
+            let extents = changes.build_extents(is_quorum, read.bytes.clone());
+            return extents.map(Outcome::Changes).or(restart);
         }
-        let has_all_writes = self.replies.iter().any(|reply| reply.is_complete)
-            || is_quorum(&|member| self.has_reply(member));
+        if !is_quorum && !self.replies.iter().any(|reply| reply.is_complete) {
+            return restart;
+        }
         let lacks_suspect = matches!(self.purpose, Purpose::Repair { suspects, .. }
             if !suspects.iter().all(|member| self.has_reply(*member)));
-        if !has_all_writes || lacks_suspect {
+        if lacks_suspect {
             return None;
         }
         let MergedRuns { runs: mut merged, lacks_second_copy, has_read_error } =

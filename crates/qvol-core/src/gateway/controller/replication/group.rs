@@ -252,6 +252,15 @@ impl Group {
             || (quorum().any(omits_gap) && self.has_voter(|it| !is_in_quorum(it) && can_answer(it)))
     }
 
+    /// Returns a value that changes with a member's first report, and when it closes a gap from before
+    /// the takeover. [`Self::may_lack_write`] then says nothing about earlier replies.
+    pub fn get_gap_version(&self) -> u64 {
+        let reports = self.followers.iter().filter_map(Follower::get_report);
+        let reports = reports.filter(|report| report.commit_index >= self.first_commit_index);
+        let indexes = reports.map(|report| report.complete_index.min(self.first_commit_index) + 1);
+        indexes.fold(0, u64::wrapping_add)
+    }
+
     /// Returns the sources from which `target` is to resync, if it is stale and there are enough.
     pub(super) fn plan_resync(&self, context: &Context, target: &Follower) -> Option<ResyncOrder> {
         // A full voter needs the discards that it has missed.

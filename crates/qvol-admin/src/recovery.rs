@@ -1,6 +1,6 @@
 //! For a volume whose majority is gone for good: makes one copy a new volume, or deletes the copies.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
 use qvol_catalog::{IntentKind, Operation, OperationReply};
@@ -330,48 +330,48 @@ impl Service {
 
     pub async fn plan_abandonment(&self, selector: &VolumeSelector) -> ApiResult<AbandonmentPlan> {
         let survey = self.survey_outage(selector).await?;
-        let volume = match survey.select_volume(selector) {
-            Ok(volume) => volume,
-            Err(error) => {
-                return self.plan_unlisted_abandonment(&survey, selector).await.ok_or(error);
-            }
-        };
-        check_no_majority(&survey, &volume).map_err(|cause| {
+        let refuse = |cause: &str| {
             ApiError::refused(format!("cannot delete {selector} without a majority: {cause}"))
-        })?;
-        let volume_id = volume.location.volume;
-        let copies = survey.list_copies(volume_id);
-        if !copies.is_empty()
-            && let Some(recovered) = self.confirm_corrupt_recovery(&survey, volume_id).await?
+        };
+        let plan = match survey.select_volume(selector) {
+            Ok(volume) => {
+                check_no_majority(&survey, &volume).map_err(|cause| refuse(&cause))?;
+                let volume_id = volume.location.volume;
+                AbandonmentPlan {
+                    volume_id,
+                    copies: describe_copies(&survey, &survey.list_copies(volume_id)),
+                    lost_nodes: list_lost_nodes(&survey, volume.list_possible_hosts()),
+                }
+            }
+            Err(error) => self.plan_unlisted_abandonment(&survey, selector).await.ok_or(error)?,
+        };
+        if let Some(copy) = plan.copies.first()
+            && let Some((recovered, defect)) =
+                self.confirm_corrupt_recovery(&survey, &selector.name, plan.volume_id).await?
         {
-            return Err(ApiError::refused(format!(
-                "cannot delete {selector} without a majority: {recovered} does not serve or has a \
-                 corrupt block, so it may need the copy on {}. Recover that copy too, or first start \
-                 that volume and overwrite the block",
-                survey.get_name(copies[0].0)
+            return Err(refuse(&format!(
+                "{recovered} may need the copy on {}, because {defect}, or recover that copy too",
+                copy.node
             )));
         }
-        Ok(AbandonmentPlan {
-            volume_id,
-            copies: describe_copies(&survey, &copies),
-            lost_nodes: list_lost_nodes(&survey, volume.list_possible_hosts()),
-        })
+        Ok(plan)
     }
 
     /// As [`find_corrupt_recovery`], but a survey during a handover or a repair is repeated.
     async fn confirm_corrupt_recovery(
         &self,
         survey: &Survey,
+        name: &str,
         origin: VolumeId,
-    ) -> ApiResult<Option<String>> {
-        let mut name = find_corrupt_recovery(survey, origin);
+    ) -> ApiResult<Option<(String, &'static str)>> {
+        let mut finding = find_corrupt_recovery(survey, name, origin);
         for _ in 0..RECHECK_COUNT {
-            if name.is_some() {
+            if finding.is_some() {
                 tokio::time::sleep(RECHECK_INTERVAL).await;
-                name = find_corrupt_recovery(&self.cluster.survey_all().await?, origin);
+                finding = find_corrupt_recovery(&self.cluster.survey_all().await?, name, origin);
             }
         }
-        Ok(name)
+        Ok(finding)
     }
 
     /// Covers a volume that neither a host nor the catalog lists: one that is deleted or abandoned
@@ -537,24 +537,44 @@ fn choose_copy(
     ))
 }
 
-/// Returns a last volume of the recoveries from `origin` that has a corrupt block, or no controller to
-/// tell. It cannot repair from the other copies of `origin`, which include the retained replicas.
-fn find_corrupt_recovery(survey: &Survey, origin: VolumeId) -> Option<String> {
+/// Returns the name and the defect of a volume of the recoveries from `origin` that may have a corrupt
+/// block. It cannot repair from the other copies of `origin`, which include the retained replicas.
+fn find_corrupt_recovery(
+    survey: &Survey,
+    origin_name: &str,
+    origin: VolumeId,
+) -> Option<(String, &'static str)> {
     let mut recovered = survey.list_volumes();
-    recovered.retain(|it| it.get_origin().is_some());
+    recovered.retain(|it| it.location.volume != origin);
+    let ids = BTreeSet::from_iter(recovered.iter().map(|it| it.location.volume));
+    let sources = BTreeSet::from_iter(recovered.iter().filter_map(SurveyedVolume::get_origin));
+    // If no replica of a volume answers, or its source is gone, only its name shows its descent.
+    let is_root = !NameKind::Recovered.matches_name(origin_name);
+    let get_source = |volume: &SurveyedVolume| {
+        let name = NameKind::Recovered.format_name(origin_name, volume.location.volume);
+        let is_unknown = volume.get_origin().is_none_or(|it| is_root && !ids.contains(&it));
+        if is_unknown && volume.report.name == name { Some(origin) } else { volume.get_origin() }
+    };
     let mut descendants = vec![origin];
     while let Some(source) = descendants.pop() {
-        for volume in Vec::from_iter(recovered.extract_if(.., |it| it.get_origin() == Some(source)))
+        for volume in Vec::from_iter(recovered.extract_if(.., |it| get_source(it) == Some(source)))
         {
             let (id, report) = (volume.location.volume, volume.report);
             let is_discarded =
                 volume.is_deleted || survey.catalog.abandoned_volumes.contains_key(&id);
-            let may_be_corrupt = match report.controller {
-                Some(_) => report.replicas.iter().any(|it| it.has_corrupt_blocks),
-                None => !is_discarded && recovered.iter().all(|it| it.get_origin() != Some(id)),
+            let defect = if report.controller.is_none() {
+                (!is_discarded && !sources.contains(&id))
+                    .then_some("it does not serve. First start it")
+            } else if report.replicas.iter().any(|it| it.has_corrupt_blocks) {
+                Some("it has a corrupt block. First overwrite the block")
+            } else {
+                // The copy to the second voter is the first read of every block.
+                (volume.config.is_some_and(|config| config.voters.len() == 1)).then_some(
+                    "no second replica has verified its blocks. First let a host take one",
+                )
             };
-            if may_be_corrupt {
-                return Some(report.name);
+            if let Some(defect) = defect {
+                return Some((report.name, defect));
             }
             descendants.push(id);
         }

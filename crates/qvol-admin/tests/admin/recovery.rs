@@ -181,3 +181,29 @@ fn host_that_is_2_s_late_in_a_new_outage_prevents_a_recovery() {
     assert_contains(&error.message, "answers late");
     assert!(client.plan_abandonment(&"vm".into()).is_err());
 }
+
+/// Adds a healthy volume on `hosts` that was recovered from `source`, and returns its name.
+fn add_recovered_volume(fleet: &mut Fleet, source: VolumeId, hosts: [usize; 3]) -> String {
+    let mut config = VolumeConfig::clone(&fleet.add_volume("new", hosts));
+    let name = NameKind::Recovered.format_name("vm", config.volume);
+    (config.name, config.recovered_from) = (name.clone(), Some(source));
+    let config = std::sync::Arc::new(config);
+    fleet.get_controller("new").config = config.clone();
+    hosts
+        .into_iter()
+        .for_each(|index| fleet.get_replica(index, "new").config = Some(config.clone()));
+    let location = fleet.volumes.remove("new").unwrap();
+    fleet.volumes.insert(name.clone(), location);
+    name
+}
+
+#[test]
+fn abandonment_spares_a_second_recovery_whose_source_is_no_longer_listed() {
+    let mut fleet = build_fleet_without_majority();
+    let name = add_recovered_volume(&mut fleet, VolumeId(7), [0, 1, 4]);
+    let server = TestServer::start(fleet);
+    server.client.plan_abandonment(&"vm".into()).unwrap();
+
+    server.lock_fleet().get_controller(&name).members[0].has_corrupt_blocks = true;
+    assert_contains(&server.client.plan_abandonment(&"vm".into()).unwrap_err().message, &name);
+}

@@ -2,7 +2,9 @@
 
 import shutil
 
-from harness.deployment import Deployment
+from harness.blocks import BLOCK_SIZE, MIB
+from harness.deployment import Deployment, read_store
+from harness.dev_cluster import DevCluster
 from harness.disks import remove_runtime_markers
 from harness.processes import run_command
 from harness.verdicts import check_promise, register_case, require_condition
@@ -52,6 +54,64 @@ def source_has_corrupt_block():
     assert cluster.try_read_label("node2") == "data"
     cluster.write_block("node1", export=damaged_name)
     cluster.retry_cli(command)
+
+
+@register_case()
+def source_has_unread_corrupt_block():
+    """The resync rate keeps the copy to the second voter from reaching the block before the delete."""
+    cluster = DevCluster(3, {"resync_min_rate": "64KiB", "resync_max_rate": "64KiB"})
+    volume_id = cluster.create_volume(size="32MiB")
+    cluster.fill_volume("node1", 16)
+    index = 16 * MIB // BLOCK_SIZE
+    # The WAL no longer repairs the block once it has been written back.
+    for label, block_index in [("data", index), ("other", index + 1)]:
+        cluster.write_block("node1", label, index=block_index)
+        for name in cluster.nodes:
+            cluster.find_block(name, label, block_index)
+    cluster.stop_nodes(*cluster.nodes)
+    cluster.corrupt_block("node1", index=index)
+    delete_markers(cluster.nodes["node2"])
+    delete_markers(cluster.nodes["node3"])
+    cluster.start_nodes(*cluster.nodes)
+    damaged_name = cluster.recover_volume("--from node1 --allow-single-copy")
+    command = f"volume delete disk --id {volume_id} --without-majority"
+    deletion = cluster.try_cli(command)
+    assert cluster.try_read_label("node1", index=index) == "EIO"
+    check_promise(deletion.returncode == REFUSED, deletion.text)
+
+    cluster.run_cli("host resync-limits --max-rate 200MiB --min-rate 200MiB")
+    cluster.volume_name = "disk"
+    cluster.recover_volume("--from node2")
+    assert cluster.try_read_label("node2", index=index) == "data"
+    cluster.write_block("node1", export=damaged_name, index=index)
+    cluster.retry_cli(command)
+
+
+@register_case()
+def recovered_volume_has_only_silent_hosts():
+    """Only the catalog then shows it, and the old volume has the last copies that answer."""
+    cluster = Deployment(3)
+    volume_id = cluster.create_volume(size="16MiB")
+    cluster.write_block("node1")
+    cluster.find_block("node2")
+    cluster.stop_nodes("node2", "node3")
+    name = cluster.recover_volume("--from node1 --allow-single-copy")
+    require_condition(
+        lambda: any(key.endswith(f"/{name}") for key in read_store()), 60, "its record"
+    )
+    cluster.kill_nodes("node1")
+    cluster.start_nodes("node2")
+    require_condition(
+        lambda: cluster.show_volume(via="node2").get("id"), 60, "its listing on node2"
+    )
+    command = f"volume delete disk --id {volume_id} --without-majority"
+
+    def try_deletion():
+        result = cluster.try_cli(command, via="node2")
+        check_promise(result.returncode != 0, result.text)
+        return name in result.text
+
+    require_condition(try_deletion, 60, "a refusal that names the recovered volume")
 
 
 @register_case()

@@ -12,8 +12,13 @@ use qvol_core::{
 };
 
 use crate::{
-    cluster::Cluster, diagnosis::describe_defect, paths::PathFaults, service::Service,
-    survey::Survey, surveyed_volume::SurveyedVolume, *,
+    cluster::Cluster,
+    diagnosis::describe_defect,
+    paths::PathFaults,
+    service::Service,
+    survey::{Survey, follows_restore},
+    surveyed_volume::SurveyedVolume,
+    *,
 };
 
 /// Of the volumes that block a stop only because a replica is behind.
@@ -65,6 +70,10 @@ async fn survey_dependents(
     let mut asked = BTreeSet::from_iter(nodes.iter().copied());
     let relayed = survey.answers.values().flat_map(|host| &host.relayed_nodes).flatten();
     let mut next = BTreeSet::from_iter(relayed.copied());
+    // An old tombstone hides a restored volume until its majority has answered.
+    let replicas = survey.answers.values().flat_map(|host| &host.replicas);
+    let restored = replicas.flat_map(|it| &it.config).filter(|config| follows_restore(config));
+    next.extend(restored.flat_map(|config| config.get_members()).map(|member| member.node));
     loop {
         let paths = PathFaults::new(&survey);
         for volume in survey.list_volumes().iter().filter(|it| depends_on(it, nodes, &paths)) {

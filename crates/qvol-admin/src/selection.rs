@@ -10,7 +10,7 @@ use crate::{
     cluster::{Cluster, Coverage},
     liveness::Witnesses,
     names::NameGroup,
-    survey::Survey,
+    survey::{Survey, is_restored},
     surveyed_volume::SurveyedVolume,
     *,
 };
@@ -148,9 +148,10 @@ impl Survey {
         volumes
     }
 
-    /// Whether a host that answered has the volume's tombstone.
+    /// Whether a host that answered has the volume's tombstone, and no restore has undone that deletion.
     pub fn is_deleted(&self, volume: VolumeId) -> bool {
         self.answers.values().any(|host| host.deleted_volumes.contains(&volume))
+            && !is_restored(self.list_copies(volume).into_iter().map(|(_, copy)| copy))
     }
 
     /// Returns the volume's replicas that are not pending, whether or not they are members.

@@ -169,6 +169,11 @@ impl Survey {
                 }
             }
         }
+        for (volume, evidence) in &evidence {
+            if tombstones.contains(volume) && is_restored(evidence.replicas.iter().copied()) {
+                tombstones.remove(volume);
+            }
+        }
         let (frontends, witnesses) = (self.list_frontends(), Witnesses::new(&self.answers));
         let mut volumes: Vec<SurveyedVolume> = evidence
             .iter()
@@ -512,6 +517,18 @@ impl Survey {
         hosts.sort_by(|left, right| (&left.rack, &left.name).cmp(&(&right.rack, &right.name)));
         hosts
     }
+}
+
+/// Whether a restore has undone the deletion of the volume of `copies`. Hosts keep its tombstones until
+/// the reconciler runs, which needs the store. Any other majority has just answered before the deletion.
+pub(crate) fn is_restored<'a>(copies: impl Iterator<Item = &'a ReplicaStatus> + Clone) -> bool {
+    ReplicaStatus::find_live_config(copies).is_some_and(|config| follows_restore(config))
+}
+
+/// `declare-exact` raises an epoch's number to the wall clock in milliseconds, which no takeovers reach.
+pub(crate) fn follows_restore(config: &VolumeConfig) -> bool {
+    const MIN_DECLARED_EPOCH_NUMBER: u64 = 1_000_000_000_000;
+    config.version.epoch.number >= MIN_DECLARED_EPOCH_NUMBER
 }
 
 /// Returns the state of a volume whose controller did not report. It is unknown while a member

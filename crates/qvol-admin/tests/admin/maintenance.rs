@@ -351,3 +351,19 @@ fn concurrent_reports_share_their_surveys() {
     let survey_count = list_called_hosts(&server).len() / 4;
     assert!(survey_count <= REQUEST_COUNT / 2, "{survey_count}");
 }
+
+#[test]
+fn restored_volume_counts_beside_a_tombstone_of_its_earlier_deletion() {
+    let mut fleet = Fleet::new(4);
+    let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));
+    config.version.epoch.number = 1_800_000_000_000;
+    fleet.get_host(2).deleted_volumes.push(config.volume);
+    fleet.get_controller("vm").config = config.clone().into();
+    (0..3).for_each(|index| fleet.get_replica(index, "vm").config = Some(config.clone().into()));
+    let server = TestServer::start(fleet);
+
+    assert_eq!(server.client.list_volumes().unwrap().len(), 1);
+    assert!(list_blockers(&server, &["host2"], None).is_empty());
+    server.lock_fleet().silence_host(1);
+    assert_eq!(list_blockers(&server, &["host2"], None), ["vm"]);
+}

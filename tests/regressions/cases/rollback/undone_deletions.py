@@ -138,6 +138,31 @@ def two_copies_beside_tombstone():
 
 
 @register_case()
+def restore_while_store_is_down():
+    """node3 has no backup, and keeps its tombstone for as long as the store is down."""
+    cluster = Deployment(3)
+    cluster.create_volume(size="16MiB")
+    back_up_members(cluster, MEMBERS[:2])
+    cluster.wait_until_healthy()
+    cluster.retry_cli("volume delete disk")
+    require_condition(
+        lambda: len(cluster.search_logs("deleting a replica")) == 3, 20, "the deletion"
+    )
+    restore_members(cluster, MEMBERS[:2])
+    cluster.etcd.kill()
+    cluster.start_nodes(*MEMBERS[:2])
+    for name in MEMBERS[:2]:
+        cluster.retry_cli(f"host declare-exact {name}")
+    cluster.write_block("node1", index=1)
+    cluster.start_nodes("node3")
+    cluster.wait_for_hosts()
+    is_healthy = wait_until(lambda: cluster.show_volume().get("state") == "healthy", 80)
+    check_promise(is_healthy, cluster.try_cli("volume show disk").text)
+    verdict = cluster.try_cli("host ok-to-stop node1 node2")
+    check_promise(verdict.returncode != 0 and "disk" in verdict.text, verdict.text)
+
+
+@register_case()
 def missed_deletion_beside_silent_voter():
     """node3 has the controller, and misses the deletion. Its copy then waits for node2."""
     cluster = delete_without_controller()

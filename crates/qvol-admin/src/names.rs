@@ -169,6 +169,11 @@ pub(crate) fn diagnose_missed_deletions(
         );
         let action = match voters.iter().find(|voter| !survey.has_shard_answered(**voter)) {
             None => format!("upgrade its other hosts or, {deletion}"),
+            Some(voter) if copy.condition.may_be_restored() => format!(
+                "start {} with its disk or, {deletion}. If a restore was to undo the deletion, run \
+                 `qvol volume recover {name} --id {volume}`",
+                survey.get_name(voter.node)
+            ),
             Some(voter) => format!(
                 "start {silent} with its disk or, {deletion}. If it is needed, and {silent} is gone for \
                  good, run `qvol host remove {silent}`, and `qvol volume recover {name} --id {volume}`",

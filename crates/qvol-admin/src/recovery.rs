@@ -134,7 +134,8 @@ impl Service {
         from: Option<&str>,
         is_store_optional: bool,
     ) -> ApiResult<RecoveryPlan> {
-        let survey = self.survey_outage(selector).await?;
+        let mut survey = self.survey_outage(selector).await?;
+        selector.id.into_iter().for_each(|id| reveal_restored_copies(&mut survey, id));
         let volume = survey.select_volume(selector)?;
         let id = volume.location.volume;
         let refuse =
@@ -501,6 +502,21 @@ impl Service {
             _ => format!("the copy on {host} changed after it was read; run the command again"),
         };
         Err(ApiError::refused(message).with_outcome(outcome))
+    }
+}
+
+/// Drops the tombstones of `volume` from `survey` if they hide a restored copy only because one of its
+/// voters is silent. The survivor's host checks that again.
+fn reveal_restored_copies(survey: &mut Survey, volume: VolumeId) {
+    let waits_for_voter = |(_, copy): &(NodeId, &ReplicaStatus)| {
+        let mut voters = copy.config.iter().flat_map(|config| &config.voters);
+        copy.condition.may_be_restored() && voters.any(|it| !survey.has_shard_answered(*it))
+    };
+    if survey.list_copies(volume).iter().any(waits_for_voter) {
+        survey
+            .answers
+            .values_mut()
+            .for_each(|host| host.deleted_volumes.retain(|it| *it != volume));
     }
 }
 

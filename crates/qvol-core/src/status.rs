@@ -248,6 +248,13 @@ pub enum ReplicaCondition {
     Copied,
 }
 
+impl ReplicaCondition {
+    /// Whether the replica may be from a backup, and not one that has merely missed a deletion.
+    pub fn may_be_restored(&self) -> bool {
+        matches!(self, Self::Lost(_) | Self::Copied)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub replica: ReplicaId,

@@ -112,11 +112,16 @@ impl Probe {
         let locations = || self.answers.values().filter_map(|copies| copies.location.as_ref());
         let copies = self.answers.values().flat_map(|copies| &copies.replicas);
         let is_deletion = |location: &Location| location.is_committed && location.config.is_deleted;
+        // A silent voter does not confirm the deletion of a restored replica, which would stay for good.
+        let may_be_restored = (copies.clone()).any(|it| {
+            it.replica == self.command.expected.replica && it.condition.may_be_restored()
+        });
         // A restore has then undone any deletion, and the other changes of its history.
         let undeleted_config = ReplicaStatus::find_undeleted_config(copies.clone(), |voter| {
             is_removed(context, &voter)
-                || (self.answers.get(&voter.node))
-                    .is_some_and(|copies| !copies.location.as_ref().is_some_and(is_deletion))
+                || (self.answers.get(&voter.node)).map_or(may_be_restored, |copies| {
+                    !copies.location.as_ref().is_some_and(is_deletion)
+                })
         });
         let config = undeleted_config.filter(|_| self.config.is_deleted).unwrap_or(&self.config);
         let is_deleted = undeleted_config.is_none() && locations().any(is_deletion);

@@ -29,3 +29,5 @@ def third_voter_is_dead():
     time.sleep(13)
     result = cluster.try_recover_volume(f"--id {volume_id} --from node1")
     check_promise(result.returncode == 0, result.text)
+    label = cluster.try_read_label("node1")
+    check_promise(label == "data", f"the recovered volume has {label=}")

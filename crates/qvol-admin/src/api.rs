@@ -464,7 +464,7 @@ async fn plan_abandonment(
     service.plan_abandonment(&selector).await.map(Json)
 }
 
-/// Deletes the plan's copies if they are unchanged, and frees the name. Needs the store.
+/// Deletes the plan's copies if they are unchanged, and hides the volume. Needs the store.
 #[utoipa::path(post, path = "/v1/volumes/{name}/abandonment", params(Name, IdQuery), request_body = AbandonmentPlan, responses((status = OK, description = "Success")))]
 async fn abandon_volume(
     State(service): Shared,

@@ -98,6 +98,9 @@ pub struct AbandonmentPlan {
     pub copies: Vec<CopyReport>,
     /// Members that do not answer. They keep their copies.
     pub lost_nodes: Vec<String>,
+    /// Its majority has deleted the volume already, so its name is not reserved.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_deleted: bool,
 }
 
 impl Service {
@@ -342,6 +345,7 @@ impl Service {
                     volume_id,
                     copies: describe_copies(&survey, &survey.list_copies(volume_id)),
                     lost_nodes: list_lost_nodes(&survey, volume.list_possible_hosts()),
+                    is_deleted: volume.is_deleted,
                 }
             }
             Err(error) => self.plan_unlisted_abandonment(&survey, selector).await.ok_or(error)?,
@@ -383,10 +387,12 @@ impl Service {
         selector: &VolumeSelector,
     ) -> Option<AbandonmentPlan> {
         let volume_id = selector.id?;
-        let plan = AbandonmentPlan { volume_id, copies: Vec::new(), lost_nodes: Vec::new() };
+        let is_deleted = survey.is_deleted(volume_id);
+        let plan =
+            AbandonmentPlan { volume_id, copies: Vec::new(), lost_nodes: Vec::new(), is_deleted };
         let mut copies = survey.list_copies(volume_id);
         copies.retain(|(_, copy)| copy.config.as_ref().is_some_and(|it| it.name == selector.name));
-        if survey.is_deleted(volume_id) && !copies.is_empty() {
+        if is_deleted && !copies.is_empty() {
             return Some(AbandonmentPlan { copies: describe_copies(survey, &copies), ..plan });
         }
         if survey

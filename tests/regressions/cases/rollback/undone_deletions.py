@@ -178,7 +178,8 @@ def missed_deletion_beside_silent_voter():
 
     action = wait_until(find_action, 40)
     check_promise(action and "start node2" in action, f"status advises {action=}")
-    cluster.retry_cli(action.split("`")[1].removeprefix("qvol "), via="node1")
+    result = cluster.retry_cli(action.split("`")[1].removeprefix("qvol "), via="node1")
+    check_promise("reserved" not in result.text, result.text)
     require_condition(
         lambda: not any(it["replica_count"] for it in cluster.read_json("disk list")),
         20,

@@ -53,7 +53,9 @@ impl DeleteArgs {
                 join_names(&plan.lost_nodes)
             );
         }
-        text += "\nThe name stays reserved.";
+        if !plan.is_deleted {
+            text += "\nThe name stays reserved.";
+        }
         report["lost_nodes"] = plan.lost_nodes.into();
         output.print_report(&report, |_| text)
     }

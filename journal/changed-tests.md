@@ -250,3 +250,5 @@ These changed after that review, and only their authors have judged them:
 |---|---|
 | `libvirt.storage_copy` | It asserted the old rule, that a copy of local disks needs `<shareable/>` on the qvol disks. That element is now refused, a copy without `--migrate-disks` must still fail beside a running guest, and one with it must succeed |
 | `migrated_disks.option_names_qvol_disk` | Its disks are no longer shareable, which the hook would refuse before the alias is tested |
+| `hidden_restores.third_voter_is_dead` | No longer an expected failure. It waits for the three tombstones instead of 3 s, and also reads the recovered block |
+| `undone_deletions.missed_deletion_beside_silent_voter` | It also checks that the delete does not call the name reserved |

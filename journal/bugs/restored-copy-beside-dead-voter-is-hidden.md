@@ -1,11 +1,13 @@
-# A restored copy beside one tombstone and a dead voter cannot be recovered (open)
+# A restored copy beside one tombstone and a dead voter could not be recovered
 
 **Found by** an independent model-run test of deletions and restores.
 
-**Symptom.** One host's backup is restored to undo a deletion. The second has the tombstone, and the third is dead. `recover --id` finds no such volume.
+**Symptom.** One host's backup is restored to undo a deletion. The second has the tombstone, and the third is dead. `recover --id` found no such volume.
 
-**Cause.** The survey counts a silent voter as having the tombstone.
+**Cause.** The survey and the copy's host counted a silent voter as having the tombstone.
 
-**Done.** Status now advises `host remove` of the dead host, after which the recovery works. No fix of `recover` was tried.
+**Fix.** For `recover --id` of a copy in doubt, both count it as lacking one. An intact copy has merely missed the deletion, and is still refused. So is one that was declared exact, until `host remove` of the dead voter.
 
-**Test.** `hidden_restores.third_voter_is_dead`, an expected failure.
+**Rejected.** Listing such a volume: each damaged replica that misses an ordinary deletion would bring it back into `volume list`.
+
+**Test.** `hidden_restores.third_voter_is_dead`.

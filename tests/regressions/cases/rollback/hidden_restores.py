@@ -4,7 +4,7 @@ import time
 
 from harness.dev_cluster import DevCluster
 from harness.disks import remove_runtime_markers, revert_snapshot, take_snapshot
-from harness.verdicts import check_promise, register_case
+from harness.verdicts import check_promise, register_case, require_condition
 
 
 @register_case()
@@ -19,7 +19,9 @@ def third_voter_is_dead():
     cluster.start_nodes("node1")
     cluster.wait_until_healthy()
     cluster.retry_cli("volume delete disk")
-    time.sleep(3)
+    require_condition(
+        lambda: len(cluster.search_logs("deleting a replica")) == 3, 20, "the deletion"
+    )
     cluster.stop_nodes("node1", "node2")
     revert_snapshot(copies)
     remove_runtime_markers(node.state_directory)

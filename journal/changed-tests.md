@@ -252,3 +252,4 @@ These changed after that review, and only their authors have judged them:
 | `migrated_disks.option_names_qvol_disk` | Its disks are no longer shareable, which the hook would refuse before the alias is tested |
 | `hidden_restores.third_voter_is_dead` | No longer an expected failure. It waits for the three tombstones instead of 3 s, and also reads the recovered block |
 | `undone_deletions.missed_deletion_beside_silent_voter` | It also checks that the delete does not call the name reserved |
+| `lost_retained_replicas.removal_of_lost_disk` | No longer an expected failure. It expected the removal without any option, which would give up a block on a disk that may only be unmounted. It now requires that refusal, and then the removal with `--discard-last-copies` |

@@ -12,16 +12,17 @@ The first fix needed that report of every voter. An independent model-run test p
 
 **Rejected.** Choosing the source by its known corrupt blocks: without a controller, mostly nothing has read them yet. The copy to the second voter reads them all.
 
-The second fix had three gaps. One came from reading, and an independent model-run test of the operator's tools found the others.
+The second fix had four gaps. One came from reading, and an independent model-run test of the operator's tools found the others.
 
 | Gap | Now |
 |---|---|
 | After `--allow-single-copy`, the delete could precede that copy, so nothing knew of the block | It is refused while a descendant has one voter |
 | If no host of the recovered volume answered, no config showed its origin | A listed volume with the old one's name and `.r-ID` counts as a descendant |
 | After a second recovery, the volume in between may be gone | The same, if the old volume is not itself recovered. Otherwise two siblings would block each other's deletion |
+| Once the old majority had returned, a plain delete had no check | It has the same one if the node's catalog lists a recovery, unless `--force` is given. Other deletes ask no further host |
 
 **Cost.** If no host can take a second replica, the old copies stay. To free their space, recover each and delete the result. An earlier volume of the same name can cause a refusal too, while its recovery is down or corrupt.
 
 **Left.** No node knows a recovered volume whose only host dies before its first report, and before another host has a replica.
 
-**Tests.** `other_copies.source_has_corrupt_block`, `.source_has_unread_corrupt_block`, `.recovered_volume_does_not_serve` and `.recovered_volume_has_only_silent_hosts`; in `qvol-admin`, `abandonment_spares_a_second_recovery_whose_source_is_no_longer_listed`.
+**Tests.** `other_copies.source_has_corrupt_block`, `.source_has_unread_corrupt_block`, `.old_majority_returns_with_intact_block`, `.recovered_volume_does_not_serve` and `.recovered_volume_has_only_silent_hosts`; in `qvol-admin`, `abandonment_spares_a_second_recovery_whose_source_is_no_longer_listed`.

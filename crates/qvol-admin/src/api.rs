@@ -658,9 +658,14 @@ async fn start_drain(State(service): Shared, path: Name) -> ApiResult<()> {
 }
 
 /// Forgets a host that is ok to stop, and revokes its certificates. Needs the store.
-#[utoipa::path(delete, path = "/v1/hosts/{name}", params(Name), responses((status = OK, description = "Success")))]
-async fn remove_host(State(service): Shared, path: Name) -> ApiResult<()> {
-    maintenance::removals::remove_host(&service, path.name).await
+#[utoipa::path(delete, path = "/v1/hosts/{name}", params(Name, maintenance::removals::RemovalQuery), responses((status = OK, description = "Success")))]
+async fn remove_host(
+    State(service): Shared,
+    path: Name,
+    Options(query): Options<maintenance::removals::RemovalQuery>,
+) -> ApiResult<()> {
+    maintenance::removals::remove_host(&service, path.name, query.discard_last_copies == Some(true))
+        .await
 }
 
 /// Revokes the certificate whose serial is `name`, and closes its connections. Needs the store.

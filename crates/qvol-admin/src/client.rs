@@ -375,16 +375,19 @@ impl Client {
         self.send(method, &format_path("hosts", host, &format!("/disks/{slot}/drain"))?, None::<()>)
     }
 
-    pub fn remove_disk(&self, host: &str, slot: u8) -> ApiResult<()> {
-        self.send(
-            Method::DELETE,
-            &format_path("hosts", host, &format!("/disks/{slot}"))?,
-            None::<()>,
-        )
+    pub fn remove_disk(&self, host: &str, slot: u8, discards_last_copies: bool) -> ApiResult<()> {
+        self.send_removal(host, &format!("/disks/{slot}"), discards_last_copies)
     }
 
-    pub fn remove_host(&self, host: &str) -> ApiResult<()> {
-        self.send(Method::DELETE, &format_path("hosts", host, "")?, None::<()>)
+    pub fn remove_host(&self, host: &str, discards_last_copies: bool) -> ApiResult<()> {
+        self.send_removal(host, "", discards_last_copies)
+    }
+
+    fn send_removal(&self, host: &str, suffix: &str, discards_last_copies: bool) -> ApiResult<()> {
+        // An earlier release refuses the key.
+        let query = if discards_last_copies { "?discard_last_copies=true" } else { "" };
+        let path = format_path("hosts", host, &format!("{suffix}{query}"))?;
+        self.send(Method::DELETE, &path, None::<()>)
     }
 
     pub fn revoke_certificate(&self, serial: &str) -> ApiResult<()> {

@@ -100,7 +100,10 @@ impl CommandTarget for Service {
             return self.queue_delete(name, location, expected).await;
         };
         let action = match action {
-            RequestedAction::Delete => CommandAction::Delete(DeleteCondition::Unused),
+            RequestedAction::Delete => {
+                self.check_recoveries(name, expected).await?;
+                CommandAction::Delete(DeleteCondition::Unused)
+            }
             RequestedAction::ForceDelete => CommandAction::Delete(DeleteCondition::NoWriter),
             RequestedAction::FenceWriter => CommandAction::FenceWriter,
             RequestedAction::SetLimits(request) => CommandAction::SetLimits((*request).try_into()?),

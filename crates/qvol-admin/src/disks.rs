@@ -15,10 +15,10 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    api::{Body, Name},
+    api::{Body, Name, Options},
     cluster::Cluster,
     maintenance::find_host,
-    maintenance::removals::StoreAccess,
+    maintenance::removals::{RemovalQuery, StoreAccess},
     service::Service,
     survey::Survey,
     surveyed_volume::SurveyedVolume,
@@ -273,15 +273,20 @@ async fn cancel_disk_drain(State(service): State<Arc<Service>>, path: DiskPath) 
 }
 
 /// Closes and forgets a disk whose `replica_count` is 0. It deletes no file.
-#[utoipa::path(delete, path = "/v1/hosts/{name}/disks/{slot}", params(DiskPath), responses((status = OK, description = "Success")))]
-async fn remove_disk(State(service): State<Arc<Service>>, path: DiskPath) -> ApiResult<()> {
-    let cluster = &service.cluster;
-    if let Some(disk) = find_empty_disk(&service, &path).await?
+#[utoipa::path(delete, path = "/v1/hosts/{name}/disks/{slot}", params(DiskPath, RemovalQuery), responses((status = OK, description = "Success")))]
+async fn remove_disk(
+    State(service): State<Arc<Service>>,
+    path: DiskPath,
+    Options(query): Options<RemovalQuery>,
+) -> ApiResult<()> {
+    let (cluster, discards_last_copies) =
+        (&service.cluster, query.discard_last_copies == Some(true));
+    if let Some(disk) = find_empty_disk(&service, &path, discards_last_copies).await?
         && !disk.is_draining
     {
         // A replica may arrive until the drain starts.
         set_draining(cluster, &path, true).await?;
-        if let Err(error) = find_empty_disk(&service, &path).await {
+        if let Err(error) = find_empty_disk(&service, &path, discards_last_copies).await {
             _ = set_draining(cluster, &path, false).await;
             return Err(error);
         }
@@ -290,10 +295,15 @@ async fn remove_disk(State(service): State<Arc<Service>>, path: DiskPath) -> Api
 }
 
 /// Returns `None` if the disk is removed already, and an error unless it is known to be unused.
-async fn find_empty_disk(service: &Service, path: &DiskPath) -> ApiResult<Option<HostDiskReport>> {
+async fn find_empty_disk(
+    service: &Service,
+    path: &DiskPath,
+    discards_last_copies: bool,
+) -> ApiResult<Option<HostDiskReport>> {
     let DiskPath { name, slot } = path;
     let survey = service.cluster.survey_all().await?;
-    let (node, volumes) = (find_host(&survey.catalog, name)?, survey.list_volumes());
+    let node = find_host(&survey.catalog, name)?;
+    let volumes = survey.list_volumes_without_retained(|_| discards_last_copies);
     let status = survey.answers.get(&node);
     let status = status
         .ok_or_else(|| ApiError::unavailable(format!("{name} does not answer; start its node")))?;

@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 use bytesize::ByteSize;
 use qvol_catalog::Operation;
 use qvol_core::{
-    Call, CatalogCopy, HostCall, Member, NodeId, ReplicaCondition, ResyncLimits, VolumeCall,
-    VolumeConfig, VolumeState,
+    Call, CatalogCopy, DiskMode, HostCall, Member, NodeId, ReplicaCondition, ResyncLimits,
+    VolumeCall, VolumeConfig, VolumeState,
 };
 
 use crate::{
@@ -145,6 +145,22 @@ fn is_catching_up(volume: &SurveyedVolume) -> bool {
 
 /// Decides whether every volume keeps a majority of complete replicas without the selected hosts.
 pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResult<StopVerdict> {
+    // Its config keeps a retained replica on a removed disk, which `disk add` may bring back.
+    let is_removed = |survey: &Survey, member: Member| {
+        let status = survey.answers.get(&member.node);
+        status.is_some_and(|it| it.host.get_disk_mode(member.slot) == DiskMode::Removed)
+    };
+    check_stop_with_discards(service, selection, is_removed).await
+}
+
+/// As [`check_stop`], but no corrupt block needs a replica that `is_discarded` and does not answer.
+async fn check_stop_with_discards(
+    service: &Service,
+    selection: &HostSelection,
+    is_discarded: impl Fn(&Survey, Member) -> bool,
+) -> ApiResult<StopVerdict> {
+    let list_volumes =
+        |survey: &Survey| survey.list_volumes_without_retained(|it| is_discarded(survey, it));
     let cluster = &service.cluster;
     let catalog = cluster.get_catalog().await?;
     let nodes = select_hosts(&catalog, selection)?;
@@ -155,7 +171,7 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
     if request_elections(cluster, &survey, &nodes).await {
         survey = survey_dependents(service, catalog, &nodes).await?;
     }
-    let (volumes, paths) = (survey.list_volumes(), PathFaults::new(&survey));
+    let (volumes, paths) = (list_volumes(&survey), PathFaults::new(&survey));
     // A leftover has no majority to lose, and would block its hosts until it is deleted.
     let mut affected: Vec<&SurveyedVolume> = Vec::new();
     for group in survey.group_by_name(&volumes) {
@@ -190,7 +206,7 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
     let find_blocker = |volume: &SurveyedVolume| {
         find_blocker(volume, &stopping, &paths, has_synced)
             .or_else(|| find_unconfirmed_blocker(&survey, volume, &nodes))
-            .or_else(|| find_corruption_blocker(volume, &nodes))
+            .or_else(|| find_corruption_blocker(volume, &nodes, |it| is_discarded(&survey, it)))
     };
     let mut blocked =
         Vec::from_iter(affected.into_iter().filter_map(|it| Some((it, find_blocker(it)?))));
@@ -204,7 +220,7 @@ pub async fn check_stop(service: &Service, selection: &HostSelection) -> ApiResu
         let hosts = Vec::from_iter(
             hosts.filter(|it| survey.catalog.hosts.contains_key(it)).collect::<BTreeSet<_>>(),
         );
-        let current = cluster.survey_hosts(survey.catalog.clone(), &hosts).await.list_volumes();
+        let current = list_volumes(&cluster.survey_hosts(survey.catalog.clone(), &hosts).await);
         // Other members would not have been asked to sync.
         blocked.retain(|(volume, _)| {
             !current.iter().any(|it| it.location == volume.location && find_blocker(it).is_none())
@@ -318,13 +334,23 @@ fn find_blocker(
 
 /// If each remaining voter has a corrupt block, it may be the same one. Only a voter without any is
 /// known to repair it, so a block that is corrupt everywhere does not block the stop for ever.
-fn find_corruption_blocker(volume: &SurveyedVolume, stopping: &[NodeId]) -> Option<StopBlocker> {
-    let replicas = volume.location.nodes.iter().zip(&volume.report.replicas);
+fn find_corruption_blocker(
+    volume: &SurveyedVolume,
+    stopping: &[NodeId],
+    is_discarded: impl Fn(Member) -> bool,
+) -> Option<StopBlocker> {
+    let replicas = volume.config.as_ref()?.get_members().zip(&volume.report.replicas);
     let (stopped, remaining): (Vec<_>, Vec<_>) = replicas
-        .filter(|(_, it)| it.role == ReplicaRole::Voter && it.state == ReplicaState::Complete)
-        .filter(|(_, it)| !it.has_corrupt_blocks)
-        .partition(|(node, _)| stopping.contains(node));
-    let (_, intact) = stopped.first().filter(|_| remaining.is_empty())?;
+        .filter(|(_, it)| it.role == ReplicaRole::Voter && !it.has_corrupt_blocks)
+        .partition(|(member, _)| stopping.contains(&member.node));
+    if remaining.iter().any(|(_, it)| it.state == ReplicaState::Complete) {
+        return None;
+    }
+    // A voter that is stale, in doubt or silent may have the block too.
+    let (_, intact) = stopped.iter().find(|(member, it)| match it.state {
+        ReplicaState::Unreachable => it.fault.is_none() && !is_discarded(*member),
+        _ => it.allocated_bytes.is_some() && it.fault != Some(ReplicaFault::Diverged),
+    })?;
     Some(StopBlocker {
         volume: volume.report.name.clone(),
         cause: format!(

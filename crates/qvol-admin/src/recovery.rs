@@ -362,6 +362,32 @@ impl Service {
         Ok(plan)
     }
 
+    /// Refuses the plain delete of a volume whose majority has returned, while a recovery may need it.
+    /// Only a listed recovery makes it ask the hosts.
+    pub(crate) async fn check_recoveries(
+        &self,
+        name: &str,
+        volume: &VolumeVersion,
+    ) -> ApiResult<()> {
+        let catalog = self.cluster.get_catalog().await?;
+        let listed = catalog.volumes.iter().filter(|(other, it)| {
+            NameKind::Recovered.matches_name(other)
+                && (it.volume != volume.id && it.tenant == volume.tenant_id)
+                && **other == NameKind::Recovered.format_name(name, it.volume)
+        });
+        let names = Vec::from_iter(listed.map(|(other, _)| other.clone()));
+        if names.is_empty() {
+            return Ok(());
+        }
+        let survey = self.cluster.survey_all().await?;
+        match self.confirm_corrupt_recovery(&survey, name, volume.id).await? {
+            Some((recovered, defect)) if names.contains(&recovered) => Err(ApiError::refused(
+                format!("{recovered} may need its data, because {defect}, or pass --force"),
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// As [`find_corrupt_recovery`], but a survey during a handover or a repair is repeated.
     async fn confirm_corrupt_recovery(
         &self,

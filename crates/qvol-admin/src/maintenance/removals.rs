@@ -1,15 +1,45 @@
 //! The checks before a host or a disk is banned for good. A silent one may hold or serve anything.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use qvol_catalog::{Operation, OperationReply};
-use qvol_core::{ClientName, ClientRecord, NodeId, ReplicaStatus, VolumeLocation};
+use qvol_core::{ClientName, ClientRecord, Member, NodeId, ReplicaStatus, VolumeLocation};
 use qvol_transport::credentials::{Identity, Role};
 
-use super::check_stop;
+use super::check_stop_with_discards;
 use crate::{service::Service, survey::Survey, surveyed_volume::SurveyedVolume, *};
 
-pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct RemovalQuery {
+    /// Give up its replicas that do not answer, even one that may have the only intact copy of a block.
+    pub discard_last_copies: Option<bool>,
+}
+
+impl Survey {
+    /// As [`Self::list_volumes`], without the retained replicas that are `is_discarded` and do not answer.
+    pub(crate) fn list_volumes_without_retained(
+        &self,
+        is_discarded: impl Fn(Member) -> bool,
+    ) -> Vec<SurveyedVolume> {
+        let mut volumes = self.list_volumes();
+        let configs = volumes.iter_mut().flat_map(|volume| &mut volume.config);
+        for config in configs.filter(|config| !config.retained.is_empty()) {
+            let copies = self.list_copies(config.volume);
+            Arc::make_mut(config).retained.retain(|it| {
+                !is_discarded(it.member)
+                    || copies.iter().any(|(_, copy)| copy.replica == it.member.replica)
+            });
+        }
+        volumes
+    }
+}
+
+pub async fn remove_host(
+    service: &Service,
+    name: String,
+    discards_last_copies: bool,
+) -> ApiResult<()> {
     let cluster = &service.cluster;
     let is_catalog_current = cluster.is_catalog_current();
     let catalog = cluster.get_catalog().await?;
@@ -26,8 +56,9 @@ pub async fn remove_host(service: &Service, name: String) -> ApiResult<()> {
         return service.execute_intent(Operation::RevokeInvitations { name, generation }).await;
     }
     let is_running = catalog.hosts.contains_key(&node) && cluster.wait_for_any_host([node]).await;
+    let selection = HostSelection { nodes: vec![name.clone()], rack: None };
     let verdict =
-        check_stop(service, &HostSelection { nodes: vec![name.clone()], rack: None }).await?;
+        check_stop_with_discards(service, &selection, |_, _| discards_last_copies).await?;
     if let Some(blocker) = verdict.blockers.first() {
         return Err(ApiError::refused(format!(
             "volume {} needs host {name} ({}); see `qvol host ok-to-stop {name}`, and drain the host",

@@ -102,7 +102,7 @@ fn drain_without_enough_other_hosts_is_reported_as_blocked() {
 fn an_earlier_removal_is_not_confirmed_without_a_current_catalog() {
     let mut fleet = Fleet::new(3);
     fleet.policy.ban_host(get_node_id(7), 0);
-    let error = TestServer::start(fleet).client.remove_host("host7").unwrap_err();
+    let error = TestServer::start(fleet).client.remove_host("host7", false).unwrap_err();
     assert_eq!(error.kind, ErrorKind::Unavailable);
     crate::assert_contains(&error.to_string(), "may have joined again");
 }
@@ -316,7 +316,7 @@ fn silent_disk_is_not_removed_while_any_volume_lacks_its_majority() {
         host.host.disks.insert(slot, DiskMode::Active);
         host.shards.insert(slot, state);
     }
-    let error = TestServer::start(fleet).client.remove_disk("host4", 1).unwrap_err();
+    let error = TestServer::start(fleet).client.remove_disk("host4", 1, false).unwrap_err();
     crate::assert_contains(&error.message, "may hold a replica of vm");
 }
 
@@ -366,4 +366,18 @@ fn restored_volume_counts_beside_a_tombstone_of_its_earlier_deletion() {
     assert!(list_blockers(&server, &["host2"], None).is_empty());
     server.lock_fleet().silence_host(1);
     assert_eq!(list_blockers(&server, &["host2"], None), ["vm"]);
+}
+
+#[test]
+fn host_removal_does_not_discard_a_retained_replica_that_answers() {
+    let mut fleet = Fleet::new(4);
+    let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));
+    let member = Member::new(ReplicaId(7), get_node_id(3));
+    config.retained.push(qvol_core::RetainedReplica { member, commit_index: COMMIT_INDEX });
+    fleet.get_controller("vm").config = config.into();
+    let mut copy = fleet.get_replica(2, "vm").clone();
+    copy.replica = member.replica;
+    fleet.get_host(3).replicas.push(copy);
+    let error = TestServer::start(fleet).client.remove_host("host3", true).unwrap_err();
+    crate::assert_contains(&error.message, "only intact copy");
 }

@@ -42,7 +42,13 @@ enum DiskCommand {
         no_wait: bool,
     },
     /// Close and forget a disk that holds no replica. This deletes no file
-    Remove { host: String, slot: u8 },
+    Remove {
+        host: String,
+        slot: u8,
+        /// Give up its retained replicas that do not answer. Each may have the only intact copy of a block
+        #[arg(long)]
+        discard_last_copies: bool,
+    },
 }
 
 impl DiskArgs {
@@ -67,8 +73,8 @@ impl DiskArgs {
                 };
                 output.print_report(&disk, |_| format!("disk {slot} of {host} {effect}"))
             }
-            DiskCommand::Remove { host, slot } => {
-                client.remove_disk(&host, slot)?;
+            DiskCommand::Remove { host, slot, discard_last_copies } => {
+                client.remove_disk(&host, slot, discard_last_copies)?;
                 let report = serde_json::json!({ "host": host, "slot": slot, "state": "removed" });
                 output.print_report(&report, |_| format!("disk {slot} of {host} is removed"))
             }

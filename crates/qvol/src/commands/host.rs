@@ -39,7 +39,12 @@ enum HostCommand {
     /// Forget a host that is ok to stop, and revoke its certificates
     ///
     /// This cannot be undone. The name can join again, with empty disks.
-    Remove { name: String },
+    Remove {
+        name: String,
+        /// Give up its replicas that do not answer, even one that may have the only intact copy of a block
+        #[arg(long)]
+        discard_last_copies: bool,
+    },
     /// Let the replicas of a copied data directory vote again
     ///
     /// Only for a copy that began after the node had stopped, and after which the original was never
@@ -116,8 +121,8 @@ impl HostArgs {
                 };
                 output.print_report(&host, |_| format!("{name} {effect}"))
             }
-            HostCommand::Remove { name } => {
-                client.remove_host(&name)?;
+            HostCommand::Remove { name, discard_last_copies } => {
+                client.remove_host(&name, discard_last_copies)?;
                 if config.seeds.contains(&config.get_node(&name).get_peer_address(&name)) {
                     print_warning(format_args!(
                         "{name} is in `seeds`. Replace it there with another host, in the config of every machine."

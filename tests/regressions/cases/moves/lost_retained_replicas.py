@@ -4,11 +4,12 @@ import shutil
 
 from harness.dev_cluster import DevCluster
 from harness.processes import create_directory
-from harness.verdicts import check_promise, register_case, wait_until
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
+
+REFUSED = 5
 
 
-@register_case(timeout=300)
-def removal_of_lost_disk():
+def retain_replica_of_lost_disk():
     """Both other copies of a block are corrupt, so the move retains node3's replica."""
     cluster = DevCluster(5)
     cluster.create_volume(size="16MiB")
@@ -25,6 +26,33 @@ def removal_of_lost_disk():
     directory.write_text("")
     cluster.start_nodes("node1", "node2", "node3")
     cluster.retry_cli("volume move disk --from node3 --to node4 --no-wait")
-    wait_until(lambda: "is retained" in str(cluster.show_volume()), 100, 1)
-    result = cluster.try_cli("disk remove node3 0")
-    check_promise(result.returncode == 0, result.text)
+    require_condition(
+        lambda: cluster.show_volume().get("retained_nodes"), 100, "the retention", 1
+    )
+    return cluster
+
+
+def check_removal(cluster, command):
+    """Only the option may give up the block."""
+    refusal = cluster.try_cli(command)
+    check_promise(refusal.returncode == REFUSED, refusal.text)
+    command += " --discard-last-copies"
+    is_removed = wait_until(lambda: cluster.try_cli(command).returncode == 0, 30, 1)
+    check_promise(is_removed, f"{command=} fails")
+
+
+@register_case(timeout=300)
+def removal_of_lost_disk():
+    cluster = retain_replica_of_lost_disk()
+    check_removal(cluster, "disk remove node3 0")
+    cluster.retry_cli("host ok-to-stop node3")
+
+
+@register_case(timeout=300)
+def removal_of_lost_host():
+    cluster = retain_replica_of_lost_disk()
+    cluster.kill_nodes("node3")
+    check_removal(cluster, "host remove node3")
+    require_condition(
+        lambda: cluster.show_volume().get("retained_nodes") == [], 60, "the release"
+    )

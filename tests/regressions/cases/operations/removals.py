@@ -118,6 +118,39 @@ def invited_host_is_removed_again():
     check_promise(result != "done", f"the write of the removed host gave {result=}")
 
 
+@register_case()
+def only_intact_voter_is_down():
+    """node2 misses a write, and copies it from node1, where it is corrupt. No host can replace node3."""
+    cluster = Deployment(3)
+    cluster.create_volume(size="16MiB")
+    cluster.connect_at_controller().disconnect()
+    cluster.stop_nodes("node2")
+    for index, label in enumerate(["data", "other"]):
+        cluster.write_block("node1", label, index=index)
+        for host in ("node1", "node3"):
+            cluster.find_block(host, label, index)
+    cluster.stop_nodes("node1", "node3")
+    cluster.corrupt_block("node1")
+    cluster.start_nodes("node1", "node2")
+    cluster.write_block("node1", index=2)
+
+    def count_corrupt_voters():
+        replicas = cluster.show_volume().get("replicas", [])
+        return sum(
+            it["has_corrupt_blocks"] and it["state"] == "complete" for it in replicas
+        )
+
+    require_condition(lambda: count_corrupt_voters() == 2, 60, "two corrupt voters")
+
+    def try_removal():
+        removal = cluster.try_cli("host remove node3")
+        check_promise(removal.returncode != 0, removal.text)
+        return "only intact copy" in removal.text
+
+    require_condition(try_removal, 60, "a refusal for the corrupt block")
+    cluster.retry_cli("host remove node3 --discard-last-copies")
+
+
 def create_unlisted_volume(cluster):
     """The reconciler is paused, so it does not list the volume before its hosts die."""
     require_condition(lambda: "surveyed" not in read_store(), 60, "the first repair")

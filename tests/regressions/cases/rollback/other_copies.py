@@ -57,6 +57,35 @@ def source_has_corrupt_block():
 
 
 @register_case()
+def old_majority_returns_with_intact_block():
+    cluster = Deployment(3)
+    cluster.create_volume(size="16MiB")
+    for index, label in enumerate(["data", "other"]):
+        cluster.write_block("node1", label, index=index)
+        for name in cluster.nodes:
+            cluster.find_block(name, label, index)
+    cluster.stop_nodes(*cluster.nodes)
+    cluster.corrupt_block("node1")
+    cluster.start_nodes("node1")
+    name = cluster.recover_volume("--allow-single-copy")
+    cluster.start_nodes("node2", "node3")
+    cluster.wait_until_healthy()
+    cluster.wait_until_healthy("disk")
+    require_condition(
+        lambda: any(key.endswith(f"/{name}") for key in read_store()), 60, "its record"
+    )
+    # A read of the store makes the node's cached catalog current.
+    cluster.retry_cli("status --intents", via="node1")
+    deletion = cluster.try_cli("volume delete disk", via="node1")
+    check_promise(
+        deletion.returncode == REFUSED and name in deletion.text, deletion.text
+    )
+    assert cluster.try_read_label("node2", "disk") == "data"
+    cluster.write_block("node1")
+    cluster.retry_cli("volume delete disk")
+
+
+@register_case()
 def source_has_unread_corrupt_block():
     """The resync rate keeps the copy to the second voter from reaching the block before the delete."""
     cluster = DevCluster(3, {"resync_min_rate": "64KiB", "resync_max_rate": "64KiB"})

@@ -18,10 +18,10 @@ The second fix had four gaps. One came from reading, and an independent model-ru
 |---|---|
 | After `--allow-single-copy`, the delete could precede that copy, so nothing knew of the block | It is refused while a descendant has one voter |
 | If no host of the recovered volume answered, no config showed its origin | A listed volume with the old one's name and `.r-ID` counts as a descendant |
-| After a second recovery, the volume in between may be gone | The same, if the old volume is not itself recovered. Otherwise two siblings would block each other's deletion |
+| After a second recovery, the volume in between may be gone | So does one whose `original_name` is the old one's. By its prefix alone, one generated name's recovery blocked the deletion of another |
 | Once the old majority had returned, a plain delete had no check | It has the same one if the node's catalog lists a recovery, unless `--force` is given. Other deletes ask no further host |
 
-**Cost.** If no host can take a second replica, the old copies stay. To free their space, recover each and delete the result. An earlier volume of the same name can cause a refusal too, while its recovery is down or corrupt.
+**Cost.** If no host can take a second replica, the old copies stay. That includes hosts that those copies fill, as an independent model-run test showed. The refusal and the runbook name the exit: recover each, and delete the result. Accepting a scrub of the sole voter was not tried. An earlier volume of the same name can cause a refusal too, while its recovery is down or corrupt.
 
 **Left.** No node knows a recovered volume whose only host dies before its first report, and before another host has a replica.
 

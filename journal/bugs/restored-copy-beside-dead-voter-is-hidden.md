@@ -10,4 +10,6 @@
 
 **Rejected.** Listing such a volume: each damaged replica that misses an ordinary deletion would bring it back into `volume list`.
 
-**Test.** `hidden_restores.third_voter_is_dead`.
+An independent model-run test then found that the store's tombstone still refused it beside two dead voters. That check now uses the same rule.
+
+**Tests.** `hidden_restores.third_voter_is_dead` and `undone_deletions.restored_copy_beside_two_dead_voters`.

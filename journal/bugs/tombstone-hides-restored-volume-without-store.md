@@ -1,4 +1,4 @@
-# Without the store, a tombstone hid a restored volume that served
+# Without the store, a tombstone hid a restored volume that served (partly open)
 
 **Found by** an independent model-run test of the operator's tools.
 
@@ -10,6 +10,7 @@
 
 **Rejected.** Letting any majority outrank a tombstone: a survey that overlaps an ordinary delete would list the volume. That can now happen only to a volume that was once declared exact.
 
-**Left.** 011c162 does not raise the epoch, so a volume that it restored is still hidden until the reconciler has run once.
+**Open.** Neither 011c162 nor a revert of whole machines raises the epoch, so such a volume is still hidden until the reconciler has run once: the expected failure `undone_deletions.machines_are_reverted_while_store_is_down`.
+Not tried: asking the members again after a tombstone has shown, as the reconciler does.
 
 **Tests.** `undone_deletions.restore_while_store_is_down`; in `qvol-admin`, `restored_volume_counts_beside_a_tombstone_of_its_earlier_deletion`.

@@ -244,7 +244,9 @@ impl Service {
         let reply = self.query_store(Operation::CheckDeletion(id)).await;
         if reply == Some(OperationReply::IsDeleted(true)) || survey.is_deleted(id) {
             let copies = survey.list_copies(id);
-            return match survey.is_deletion_unconfirmed(id, copies.iter().map(|(_, it)| *it)) {
+            let is_unconfirmed = has_unconfirmed_restored_copy(survey, id)
+                || survey.is_deletion_unconfirmed(id, copies.iter().map(|(_, it)| *it));
+            return match is_unconfirmed {
                 false => Err(format!("volume {id} was deleted, and its replicas are leftovers")),
                 true if has_id => Ok(()),
                 true => Err(format!(
@@ -355,7 +357,8 @@ impl Service {
                 self.confirm_corrupt_recovery(&survey, &selector.name, plan.volume_id).await?
         {
             return Err(refuse(&format!(
-                "{recovered} may need the copy on {}, because {defect}, or recover that copy too",
+                "{recovered} may need the copy on {}, because {defect}, or recover that copy too. \
+                 Deleting the result of that recovery frees the copy's space",
                 copy.node
             )));
         }
@@ -540,16 +543,20 @@ impl Service {
 /// Drops the tombstones of `volume` from `survey` if they hide a restored copy only because one of its
 /// voters is silent. The survivor's host checks that again.
 fn reveal_restored_copies(survey: &mut Survey, volume: VolumeId) {
-    let waits_for_voter = |(_, copy): &(NodeId, &ReplicaStatus)| {
-        let mut voters = copy.config.iter().flat_map(|config| &config.voters);
-        copy.condition.may_be_restored() && voters.any(|it| !survey.has_shard_answered(*it))
-    };
-    if survey.list_copies(volume).iter().any(waits_for_voter) {
+    if has_unconfirmed_restored_copy(survey, volume) {
         survey
             .answers
             .values_mut()
             .for_each(|host| host.deleted_volumes.retain(|it| *it != volume));
     }
+}
+
+/// Whether a copy of `volume` may be restored, and has a silent voter.
+fn has_unconfirmed_restored_copy(survey: &Survey, volume: VolumeId) -> bool {
+    survey.list_copies(volume).iter().any(|(_, copy)| {
+        let mut voters = copy.config.iter().flat_map(|config| &config.voters);
+        copy.condition.may_be_restored() && voters.any(|it| !survey.has_shard_answered(*it))
+    })
 }
 
 /// So a plan that names an existing volume's id, or is sent under another name, is recognized without
@@ -597,11 +604,13 @@ fn find_corrupt_recovery(
     let ids = BTreeSet::from_iter(recovered.iter().map(|it| it.location.volume));
     let sources = BTreeSet::from_iter(recovered.iter().filter_map(SurveyedVolume::get_origin));
     // If no replica of a volume answers, or its source is gone, only its name shows its descent.
-    let is_root = !NameKind::Recovered.matches_name(origin_name);
     let get_source = |volume: &SurveyedVolume| {
-        let name = NameKind::Recovered.format_name(origin_name, volume.location.volume);
-        let is_unknown = volume.get_origin().is_none_or(|it| is_root && !ids.contains(&it));
-        if is_unknown && volume.report.name == name { Some(origin) } else { volume.get_origin() }
+        let VolumeReport { name, original_name, .. } = &volume.report;
+        let may_descend = match volume.get_origin() {
+            Some(source) => !ids.contains(&source) && original_name.as_deref() == Some(origin_name),
+            None => *name == NameKind::Recovered.format_name(origin_name, volume.location.volume),
+        };
+        if may_descend { Some(origin) } else { volume.get_origin() }
     };
     let mut descendants = vec![origin];
     while let Some(source) = descendants.pop() {

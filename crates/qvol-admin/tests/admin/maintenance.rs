@@ -374,9 +374,9 @@ fn host_removal_does_not_discard_a_retained_replica_that_answers() {
     let mut config = VolumeConfig::clone(&fleet.add_volume("vm", [0, 1, 2]));
     let member = Member::new(ReplicaId(7), get_node_id(3));
     config.retained.push(qvol_core::RetainedReplica { member, commit_index: COMMIT_INDEX });
-    fleet.get_controller("vm").config = config.into();
+    fleet.get_controller("vm").config = config.clone().into();
     let mut copy = fleet.get_replica(2, "vm").clone();
-    copy.replica = member.replica;
+    (copy.replica, copy.config) = (member.replica, Some(config.into()));
     fleet.get_host(3).replicas.push(copy);
     let error = TestServer::start(fleet).client.remove_host("host3", true).unwrap_err();
     crate::assert_contains(&error.message, "only intact copy");

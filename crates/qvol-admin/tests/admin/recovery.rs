@@ -187,6 +187,7 @@ fn add_recovered_volume(fleet: &mut Fleet, source: VolumeId, hosts: [usize; 3]) 
     let mut config = VolumeConfig::clone(&fleet.add_volume("new", hosts));
     let name = NameKind::Recovered.format_name("vm", config.volume);
     (config.name, config.recovered_from) = (name.clone(), Some(source));
+    config.original_name = Some("vm".into());
     let config = std::sync::Arc::new(config);
     fleet.get_controller("new").config = config.clone();
     hosts
@@ -206,4 +207,15 @@ fn abandonment_spares_a_second_recovery_whose_source_is_no_longer_listed() {
 
     server.lock_fleet().get_controller(&name).members[0].has_corrupt_blocks = true;
     assert_contains(&server.client.plan_abandonment(&"vm".into()).unwrap_err().message, &name);
+}
+
+#[test]
+fn abandonment_ignores_the_recovery_of_another_name_with_its_prefix() {
+    let mut fleet = build_fleet_without_majority();
+    let name = add_recovered_volume(&mut fleet, VolumeId(7), [0, 1, 4]);
+    let controller = fleet.get_controller(&name);
+    controller.members[0].has_corrupt_blocks = true;
+    let original_name = NameKind::Generated.format_name("vm", VolumeId(7));
+    std::sync::Arc::make_mut(&mut controller.config).original_name = Some(original_name);
+    TestServer::start(fleet).client.plan_abandonment(&"vm".into()).unwrap();
 }

@@ -163,6 +163,59 @@ def restore_while_store_is_down():
 
 
 @register_case()
+def machines_are_reverted_while_store_is_down():
+    """As above, but the backups include the markers, so no `declare-exact` raises the epoch."""
+    cluster = Deployment(3)
+    cluster.create_volume(size="16MiB")
+    cluster.write_block("node1", "old")
+    cluster.stop_nodes(*MEMBERS)
+    nodes = [cluster.nodes[name] for name in MEMBERS[:2]]
+    directories = [
+        path for it in nodes for path in (it.data_directory, it.state_directory)
+    ]
+    for directory in directories:
+        run_command("cp", "-a", directory, f"{directory}.backup")
+    cluster.start_nodes(*MEMBERS)
+    cluster.wait_until_healthy()
+    cluster.retry_cli("volume delete disk")
+    require_condition(
+        lambda: len(cluster.search_logs("deleting a replica")) == 3, 20, "the deletion"
+    )
+    cluster.stop_nodes(*MEMBERS)
+    for directory in directories:
+        shutil.rmtree(directory)
+        shutil.move(f"{directory}.backup", directory)
+    for node in nodes:
+        remove_runtime_markers(node.state_directory)
+    cluster.etcd.kill()
+    cluster.start_nodes(*MEMBERS[:2])
+    cluster.write_block("node1", index=1)
+    cluster.start_nodes("node3")
+    cluster.wait_for_hosts()
+    is_listed = wait_until(lambda: cluster.query_json("volume list"), 10)
+    check_promise(is_listed, "a volume that serves is not listed")
+
+
+@register_case()
+def restored_copy_beside_two_dead_voters():
+    """Only node4, which has no backup, and the store know the deletion."""
+    cluster = Deployment(3)
+    volume_id = cluster.create_volume(size="16MiB")
+    back_up_members(cluster, MEMBERS[:1])
+    cluster.wait_until_healthy()
+    delete_with_new_member(cluster)
+    restore_members(cluster, MEMBERS[:1])
+    cluster.start_nodes("node1", "node4")
+    options = f"--id {volume_id} --from node1"
+    is_recovered = wait_until(
+        lambda: cluster.try_recover_volume(options).returncode == 0, 60, 1
+    )
+    check_promise(is_recovered, "the restored copy cannot be recovered")
+    label = cluster.try_read_label("node1")
+    check_promise(label == "old", f"the recovered volume has {label=}")
+
+
+@register_case()
 def missed_deletion_beside_silent_voter():
     """node3 has the controller, and misses the deletion. Its copy then waits for node2."""
     cluster = delete_without_controller()

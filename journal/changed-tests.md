@@ -253,3 +253,9 @@ These changed after that review, and only their authors have judged them:
 | `hidden_restores.third_voter_is_dead` | No longer an expected failure. It waits for the three tombstones instead of 3 s, and also reads the recovered block |
 | `undone_deletions.missed_deletion_beside_silent_voter` | It also checks that the delete does not call the name reserved |
 | `lost_retained_replicas.removal_of_lost_disk` | No longer an expected failure. It expected the removal without any option, which would give up a block on a disk that may only be unmounted. It now requires that refusal, and then the removal with `--discard-last-copies` |
+| The soak's `unreferenced_kib` | It was wrong: [it counted documented slack](bugs/soak-counts-slack-as-leak.md). It leaves that out, and allows 16 MiB, not 40. `excess_file_kib` bounds the slack. Nodes have a `capacity` of 4 GiB, and each process's sampling must last to the end |
+| The soak's idle memory | 24 MiB of anonymous memory, not 48 MiB of all resident pages. Whole idle processes had 13 to 31 MiB when that limit was set, and the program's own pages now take 32. So it is 8 MiB looser than it had become, and probably stricter than it was then |
+| The audit's `delay_writes_in_proxy` | Each round has its own client ID, since a handover fences the earlier one |
+| `late_stale_voters.read_during_resync` | The check of the holder's pauses waits for the last one, which it could miss |
+| `lost_host_is_rebuilt_across_many_hosts` | Its size is given as 1,000 MB. The counts are the same |
+| `full_disks` in `qvol-sim`, and the cases of `drains`, `retained_replicas`, `undone_deletions`, `outage_readers`, `late_owners`, `shared_names`, `wrong_clocks`, `rotation_restarts` and `reconnections` | Repeated set-ups became functions. The steps and assertions are the same |

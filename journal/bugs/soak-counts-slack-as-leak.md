@@ -12,8 +12,10 @@ A second check, with the limit of 40 MiB, counts what the files have beyond four
 
 | Soak of 10 minutes, seed 7102 | Unreferenced MiB of node1; node2, in the second and the last quarter |
 |---|---|
-| Three runs of `0bf81189` | 48, 46; 46, 47. Then 47, 46; 47, 46. Then 48, 48; 45, 48 |
-| A build that never releases a quarter of a checkpoint's small holds | 55, 86; 59, 76 |
+| `0bf81189`, which passes | 46, 46; 46, 47 |
+| A build that never releases a quarter of a checkpoint's small holds, which fails | 61, 83; 56, 101 |
+
+An earlier run of that build rose by 31 and 17 MiB, which the limit of 40 missed.
 
 **Rejected.** Counting the blocks that the stored bitmaps hold. A leaked hold is only in memory, so that build would pass.
 

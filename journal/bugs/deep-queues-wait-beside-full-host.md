@@ -18,7 +18,7 @@ A shortage that only a stalled disk causes still takes its whole 5 s.
 **Still open.** A member counts as absent only after its failure timeout, which repeated failures raise to 3 s. Shorter failures are no shortage, so their waits still add up, as they would beside a dead host.
 With failures of 1 to 4 s, 0.3 to 2 s apart, writes waited up to 12.5 s.
 
-**Aborts on a host that hovers at full.** With the third host dead, 12 volumes made 4 to 5 aborts a second in all. Each follows a report of room, and entries that were admitted on it.
-The volumes kept committing, and the only harm seen was the restarted timeout.
+**Aborts on a host that hovers at full.** With the third host dead, 12 volumes made 4 to 6 aborts a second in all, and still do. Each probably follows a report of room, on which entries were admitted.
+The volumes kept committing. The only harm seen was the restarted timeout: the longest wait fell from 18.8 to 9.9 s (one run each).
 
 **Tests.** The scenarios `full_member_stalls::a_deep_queue_*` and `a_write_gets_the_whole_timeout_after_an_outage`, and the case `flapping_shortages`. `…_across_brief_failures_of_a_member` is an expected failure.

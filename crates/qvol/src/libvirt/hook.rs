@@ -1,6 +1,9 @@
 //! `qvol libvirt-hook`. libvirtd waits for it, so it never calls libvirt.
 
-use std::{io, time::Duration};
+use std::{
+    io, thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail, ensure};
 use qvol_admin::{Client, ClientRole, GuestExport, format_disk_serial};
@@ -15,6 +18,9 @@ use crate::{commands::print_text, config::Config, credentials::connect_client};
 
 /// Outlasts a takeover.
 const SOCKET_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a destination that has just exited may still be reported as connected.
+const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const SHAREABLE_REMEDY: &str =
     "Remove its <shareable/>, restart the guest, and name the disks to copy with --migrate-disks";
 
@@ -227,8 +233,31 @@ fn may_hold_role(disk: &DomainDisk) -> bool {
 
 /// The domain's QEMU has exited. Tries every disk, and returns the first error.
 fn cancel_migrations(client: &Client, disks: &[DomainDisk]) -> anyhow::Result<()> {
-    let results = Vec::from_iter(disks.iter().map(|DomainDisk { export, .. }| {
-        client.cancel_migration(&export.to_selector(), Some(&export.guest))
-    }));
-    Ok(results.into_iter().try_for_each(|result| result.map(drop))?)
+    let deadline = Instant::now() + DISCONNECTION_TIMEOUT;
+    let results = disks.iter().map(|disk| cancel_ended_migration(client, &disk.export, deadline));
+    Vec::from_iter(results).into_iter().collect()
+}
+
+/// Spares a destination that is connected at `deadline`: libvirt also calls the hook for a refused second
+/// start, which can have the name of the running guest.
+fn cancel_ended_migration(
+    client: &Client,
+    export: &GuestExport,
+    deadline: Instant,
+) -> anyhow::Result<()> {
+    let selector = export.to_selector();
+    loop {
+        let volume = client.get_selected_volume(&selector)?;
+        let is_successor = volume.successor.is_some_and(|it| it.name == export.guest.to_string());
+        // Only the controller knows the connections.
+        let may_be_connected = volume.controller.is_none()
+            || volume.clients.iter().any(|it| it.role == ClientRole::Successor && it.is_connected);
+        if !(is_successor && may_be_connected) {
+            client.cancel_migration(&selector, Some(&export.guest))?;
+            return Ok(());
+        } else if Instant::now() >= deadline {
+            return Ok(());
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
 }

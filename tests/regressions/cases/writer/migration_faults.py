@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 
+from cases.clients.ordinary_clients import try_open
 from cases.writer.faults import DESTINATION, SOURCE, Fault, list_variants
 from harness.cluster import parse_address
 from harness.guests import (
@@ -22,7 +23,7 @@ from harness.guests import (
 from harness.nbd_client import HandshakeRefused, NbdClient
 from harness.network import Proxy
 from harness.processes import run_command
-from harness.qemu import Qemu
+from harness.qemu import Qemu, is_successful
 from harness.verdicts import check_promise, register_case, require_condition
 
 # `overtaken`: the destination has written before the source's exit, as it does in post-copy.
@@ -131,12 +132,48 @@ def controller_crashes_as_source_exits():
         )
 
 
-def run_hook(cluster, config_path, export):
-    """Runs it as libvirt does on the destination of a migration, live or offline."""
-    source = f"<source protocol='nbd' name='{export}'><host transport='unix'/></source>"
+def run_hook(cluster, config_path, export, call="migrate begin", transport="unix"):
+    """By default, runs it as libvirt does on the destination of a migration, live or offline."""
+    host = f"<host transport='{transport}'/>"
+    source = f"<source protocol='nbd' name='{export}'>{host}</source>"
     xml = f"<domain><devices><disk>{source}</disk></devices></domain>"
     command = (cluster.program, "--config", config_path, "libvirt-hook")
-    return run_command(*command, "vm", "migrate", "begin", input=xml, check=False)
+    return run_command(*command, "vm", *call.split(), input=xml, check=False)
+
+
+def migrate_and_kill_tcp_source():
+    """Returns the cluster, the source's options, and the guest, which is still the successor."""
+    cluster = start_cluster()
+    source = start_guest(cluster, "node1", "tcp")
+    check_io(source, "aio_write -P 1 0 4k")
+    guest = start_destination(cluster, source, "node2", "tcp")
+    run_migration(source, guest)
+    source.kill_process()
+    check_io(guest, "aio_read -P 1 0 4k")
+    return cluster, source.disk_arguments, guest
+
+
+@register_case()
+def second_start_at_killed_sources_address():
+    """It looks like the source's reconnection during the transfer."""
+    cluster, arguments, guest = migrate_and_kill_tcp_source()
+    outcome = try_open(cluster.get_tcp_address("node1"), get_export(arguments))
+    output = guest.run_io("aio_write -P 3 0 4k", 5)
+    check_promise(
+        not (outcome == "done" and is_successful(output)),
+        f"the second start's write has {outcome=}, and the guest's {output=}",
+    )
+
+
+@register_case()
+def refused_start_has_guests_name():
+    """libvirt calls the hook `release` after a failed start too."""
+    cluster, _, guest = migrate_and_kill_tcp_source()
+    export = get_export(guest.disk_arguments)
+    check_refusal(cluster, "node3", "tcp", export)
+    result = run_hook(cluster, cluster.config_path, export, "release end", "tcp")
+    assert result.returncode == 0, result.text
+    check_io(guest, "aio_write -P 2 0 4k")
 
 
 @register_case("unix", "tcp")

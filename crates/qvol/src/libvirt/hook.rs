@@ -166,9 +166,11 @@ fn check_no_skipped_volume(client: &Client, serials: &[String]) -> anyhow::Resul
     })?;
     for volume in volumes {
         let serial = format_disk_serial(&volume.name, volume.original_name.as_deref());
-        let may_have_writer = volume.writer.is_some() || volume.state == VolumeState::Unknown;
+        // A guest is only a reader until its first write.
+        let may_be_in_use = volume.state == VolumeState::Unknown
+            || volume.clients.iter().any(|it| it.role != ClientRole::Fenced);
         ensure!(
-            !(may_have_writer && serials.contains(&serial)),
+            !(may_be_in_use && serials.contains(&serial)),
             "cannot move the guest off {}: libvirt would skip the disk with the serial {serial}. \
              {SHAREABLE_REMEDY}",
             volume.name
@@ -197,6 +199,10 @@ fn declare_migrations(
         // is the running guest itself.
         let destination = client.declare_sole_migration(export)?;
         if destination == *export {
+            // After `qvol volume migrate`, `--xml` can have the destination's name and the source's alias.
+            if export.guest.suffix > 0 && is_declared(client, export)? {
+                declared.push(destination);
+            }
             continue;
         }
         // A node closes a TCP destination's connection at its first write, which could be a late one.

@@ -35,6 +35,42 @@ def option_names_qvol_disk(version):
     site.verify_disk(source)
 
 
+@register_case(timeout=420, core_count=2)
+def copy_after_manual_declaration():
+    """`--xml` has the destination's export name, and the source's alias from an earlier migration."""
+    site = Site("11.3")
+    destination, source = site.start_guest()
+    destination.run_virsh(format_migration(source))
+    source.wait_for_progress()
+    export, path = source.list_exports()[0], create_directory() / "destination.xml"
+    xml = source.run_virsh("dumpxml vm --migratable")
+    report = site.cluster.read_json(f"volume migrate disk --from {export}")
+    path.write_text(xml.replace(export, report["guest_export"]))
+    options = f"--live --copy-storage-all --migrate-disks vda --xml {path}"
+    source.check_virsh_fails(format_migration(destination, options), "export")
+    site.verify_disk(source)
+
+
+@register_case(timeout=420, core_count=2)
+def unwritten_shareable_disk_moves_to_file():
+    """The guest is only a reader of `data`. No disk of the destination is a volume."""
+    site = Site("11.3")
+    source, destination = site.hosts
+    path = create_directory() / "destination.xml"
+    image_path = create_image()
+    root_disk, _, image_disk = re.findall(
+        r"(?s)<disk .*?</disk>", xml := site.domain_path.read_text()
+    )
+    xml = xml.replace(root_disk, "").replace(image_disk, "")
+    site.domain_path.write_text(mark_shareable(xml))
+    source.run_virsh(f"create --paused {site.domain_path}")
+    xml = source.run_virsh("dumpxml vm --migratable").replace("'network'", "'file'")
+    element = f"<source file='{image_path}'/>"
+    path.write_text(re.sub(r"(?s)<source protocol.*?</source>", element, xml))
+    command = format_migration(destination, f"--live --copy-storage-all --xml {path}")
+    source.check_virsh_fails(command, "cannot move the guest off data")
+
+
 class StorageMove:
     """Moves a guest with one disk to the volume `copy`."""
 
@@ -154,7 +190,7 @@ def shareable_disk_moves_to_file(variant):
 
 @register_case(timeout=420, core_count=2)
 def other_shareable_disk_is_skipped():
-    """The hook accepts a disk like the printed one if its volume has no writer, or if the host has no config."""
+    """The hook accepts a disk like the printed one if its volume has no client, or if the host has no config."""
     site = Site("11.3")
     source, destination = site.hosts
     path = create_directory() / "shared"

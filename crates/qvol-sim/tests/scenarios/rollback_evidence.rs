@@ -823,6 +823,60 @@ fn other_gaps_do_not_hide_a_write_that_a_majority_lacks() {
     }
 }
 
+/// Returns a writer on B, and the value of X. C's reports omit the gap of that write.
+fn write_after_common_gap(cluster: &mut Cluster) -> (ClientIndex, Value) {
+    let value = revert_b_without_stamp(cluster, 3, false);
+    [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
+    let client = cluster.attach_writer(B);
+    write_with_gaps(cluster, client, [C, A], 140);
+    (client, value)
+}
+
+#[test]
+fn newer_gaps_do_not_hide_a_write_whose_holder_is_stalled() {
+    run_scenario(|cluster| {
+        let (client, value) = write_after_common_gap(cluster);
+        let sync_delay = from_millis(6000);
+        cluster.set_disk_conditions(A, DiskConditions { sync_delay, ..Default::default() });
+        cluster.write(client, Y);
+        cluster.run_for(from_millis(1500));
+        cluster.intercept(Action::Drop, ANY, &[A], match_request!(Query { .. }));
+        let read = cluster.start_read(client, X);
+        cluster.check_blocked(read, from_millis(2000));
+        cluster.restore_all();
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+#[test]
+fn newer_gaps_do_not_hide_a_write_whose_holder_is_late_for_a_takeover() {
+    run_scenario(|cluster| {
+        let (client, value) = write_after_common_gap(cluster);
+        cluster.set_paused(A, true);
+        cluster.restart(B);
+        let read = cluster.start_read(client, X);
+        let configs = cluster.intercept(Action::Watch, ANY, &[C], match_request!(Configure(_)));
+        cluster.wait_for_match(configs);
+        cluster.check_blocked(read, from_millis(600));
+        cluster.set_paused(A, false);
+        assert_eq!(cluster.finish_read(read), value);
+    });
+}
+
+/// An expected failure. See `journal/bugs/majority-serves-without-committed-write.md`.
+#[test]
+#[should_panic(expected = "the acknowledged write is lost")]
+fn newer_gaps_do_not_hide_a_write_whose_holder_is_dead() {
+    run_divergent_scenario(3, |cluster| {
+        let (client, value) = write_after_common_gap(cluster);
+        cluster.cut_power(A);
+        let read = cluster.start_read(client, X);
+        cluster.run_for(TIMEOUT);
+        cluster.restore_all();
+        assert_eq!(cluster.finish_read(read), value, "the acknowledged write is lost");
+    });
+}
+
 #[test]
 fn a_read_does_not_count_the_replies_that_preceded_a_resync() {
     run_scenario(|cluster| {

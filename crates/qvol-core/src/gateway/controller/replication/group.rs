@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use super::follower::Follower;
 use crate::{
-    Epoch, LogIndex, Member, REPLICA_COUNT, ReplicaRequest, ResyncKind, ResyncOrder, ResyncRank,
-    VolumeConfig, context::Context,
+    Epoch, LogIndex, Member, REPLICA_COUNT, ReplicaReport, ReplicaRequest, ResyncKind, ResyncOrder,
+    ResyncRank, VolumeConfig, context::Context,
 };
 
 /// A bit for each index in [`Group::get_followers`].
@@ -24,6 +24,7 @@ pub(crate) struct Group {
     /// The latest proposed config.
     config: Arc<VolumeConfig>,
     proposed_at: Duration,
+    started_at: Duration,
     /// The commit index of the takeover.
     first_commit_index: LogIndex,
     /// The latest config on a quorum. `None` until the takeover's own config is.
@@ -41,6 +42,7 @@ impl Group {
         let mut group = Self {
             config: Arc::default(),
             proposed_at: now,
+            started_at: now,
             first_commit_index: last_index,
             committed_config: None,
             followers: Vec::new(),
@@ -237,19 +239,33 @@ impl Group {
     }
 
     /// Whether a quorum must not answer a read or a resync from itself: it lacks a write of another voter,
-    /// has yet to report its gaps, or has too many to report and another voter can answer.
+    /// has yet to report its gaps, or may lack one in the gaps that a report omits while another voter answers.
     pub fn may_lack_write(&self, context: &Context, is_in_quorum: impl Fn(Member) -> bool) -> bool {
         let is_in_quorum = |it: &Follower| is_in_quorum(it.get_member()) && !it.is_lost();
         let quorum = || self.followers.iter().filter(|it| is_in_quorum(it));
         let has_reported = |it: &Follower| {
             it.get_report().map_or(0, |report| report.commit_index) >= self.first_commit_index
         };
-        let omits_gap =
-            |it: &Follower| it.has_hole() && !it.lacks_index(it.get_complete_index() + 1);
-        let can_answer = |it: &Follower| it.is_reachable(context) && !it.is_stalled();
+        let may_lack_index = |follower: &Follower, index: LogIndex| {
+            let omits_index = |report: &ReplicaReport| {
+                let end = report.gaps.first().map_or(report.commit_index + 1, |gap| gap.start);
+                (report.complete_index + 1..end).contains(&index)
+            };
+            follower.lacks_index(index) || follower.get_report().is_some_and(omits_index)
+        };
+        let mut gap_starts = quorum().filter_map(Follower::get_report).flat_map(|report| {
+            report.gaps.iter().map(|gap| gap.start).chain([report.complete_index + 1])
+        });
+        // Its first reply to a new controller can be the last of the three.
+        let is_early = context.get_elapsed(self.started_at) < context.settings.failure_timeout;
+        let may_answer = |voter: &Follower| {
+            voter.is_reachable(context)
+                || (is_early && !voter.is_lost() && voter.get_heard_at().is_none())
+        };
         self.lacks_write_of_other_voter(is_in_quorum)
             || (!quorum().all(has_reported) && self.has_voter(|it| !is_in_quorum(it)))
-            || (quorum().any(omits_gap) && self.has_voter(|it| !is_in_quorum(it) && can_answer(it)))
+            || (self.has_voter(|it| !is_in_quorum(it) && may_answer(it))
+                && gap_starts.any(|index| quorum().all(|it| may_lack_index(it, index))))
     }
 
     /// Returns a value that changes with a member's first report, and when it closes a gap from before

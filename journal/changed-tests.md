@@ -259,3 +259,7 @@ These changed after that review, and only their authors have judged them:
 | `late_stale_voters.read_during_resync` | The check of the holder's pauses waits for the last one, which it could miss |
 | `lost_host_is_rebuilt_across_many_hosts` | Its size is given as 1,000 MB. The counts are the same |
 | `full_disks` in `qvol-sim`, and the cases of `drains`, `retained_replicas`, `undone_deletions`, `outage_readers`, `late_owners`, `shared_names`, `wrong_clocks`, `rotation_restarts` and `reconnections` | Repeated set-ups became functions. The steps and assertions are the same |
+| `late_evidence_of_a_rollback_starts_a_scrub_…`, `a_scrub_repairs_and_reports_a_complete_replica_…` | Their set-up relied on [a loss that is fixed](bugs/majority-serves-without-committed-write.md). It now marks C complete, as that resync did. The assertions are the same |
+| `a_replaced_holder_is_kept_although_its_commits_are_in_the_history` | The same set-up. It is now `a_holder_whose_commits_are_in_the_history_is_not_replaced`, and requires the write, not only its kept copy |
+| `a_holder_that_returns_as_a_member_restores_the_write_without_a_witness` | The same set-up. The read must now block through the 70 restarts, where it returned old data |
+| `a_slow_majority_appends_…` | It is no expected failure any more, and requires 10 s for 400 s. Its first limit was 10 s for 330 s |

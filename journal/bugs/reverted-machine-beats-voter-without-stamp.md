@@ -14,7 +14,7 @@ With that wait alone, the other two resynced from each other before the holder's
 The takeover then counted one of them as lost. An independent model-run test broke that twice: the exclusion ended with its epoch, a second later, and missed a stale voter that started after the takeover.
 The first check of the gaps trusted a source that had not reported yet, and still lost writes in 2 runs of 6. It then lost none in 16.
 
-**Still open.** The holder can fall silent before another has the write. Only the first gap is compared, so a stale voter with an older gap of its own hides the proof until it has filled that.
+That check had [three holes](majority-serves-without-committed-write.md), and was replaced.
 
 **Cost.** The first takeover after a reboot waits for the slowest of three disks, not the median one. Beside a voter that runs and does not promise, it takes 0.75 s longer. A dead voter adds nothing. Candidates of 0.3.0 ignore the request, and its replicas report no gap.
 The restart of 600 rebooted nodes took 12.5, 14.6 and 14.7 s with the wait, and 13.7, 23.5 and 29.8 s without. Other tenants took so much CPU in each run that this shows only the absence of a large cost.

@@ -17,8 +17,9 @@ Found by a model that printed the rate of the simulator's slow majority over tim
 
 Scattered overwrites of large volumes stay in place, so the third row stands for them. Its 720 queued writes take the disk 10 s.
 
-**Still open.** Dense overwrites return to that rate too, probably when the disk is too fragmented to append, since nothing is rewritten while it is slow. With 256 MiB of data, that began after 270 s.
+**Then dense overwrites returned to that rate,** after 270 s with 256 MiB of data. Appending stopped once it had fragmented the disk, and nothing is rewritten while that is slow.
+A slow device now appends regardless, into regions that are 15/16 free. At depth 128 the longest wait was 5.0 s in 400 s, and 7.3 s in 2,000 s. Reusing regions that are 3/4 free gave 7.3 s in 400 s.
 
-**Cost.** The rate starts to fall after 45 s instead of 90 s. Appended ranges are slower to read until the disk has recovered and rewritten them.
+**Cost.** The rate starts to fall after 45 s instead of 90 s. Appended ranges are slower to read until the disk has recovered and rewritten them. Until then it can lack empty regions, which also splits large first writes.
 
-**Tests.** `a_slow_majority_serves_overwrites_in_place_within_10_s_during_a_long_write_back` in the simulator. `a_slow_majority_appends_dense_overwrites_and_serves_deep_queues_within_10_s` must hold for 200 s, and is then an expected failure.
+**Tests.** `a_slow_majority_serves_overwrites_in_place_within_10_s_during_a_long_write_back` in the simulator. `a_slow_majority_appends_dense_overwrites_and_serves_deep_queues_within_10_s` covers the appended ones.

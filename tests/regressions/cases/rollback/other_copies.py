@@ -143,6 +143,49 @@ def recovered_volume_has_only_silent_hosts():
     require_condition(try_deletion, 60, "a refusal that names the recovered volume")
 
 
+@register_case(timeout=300)
+def second_of_three_recoveries_is_deleted():
+    """Only the first one's copies have the block that is corrupt in the third."""
+    cluster = Deployment(5)
+    cluster.create_volume(size="16MiB")
+    cluster.stop_nodes("node4", "node5")
+
+    def recover_from_node1(other_hosts, is_corrupt=False):
+        """Returns the command that deletes the new volume."""
+        cluster.stop_nodes(*cluster.nodes)
+        if is_corrupt:
+            cluster.corrupt_block("node1")
+        for host in ("node2", "node3"):
+            delete_markers(cluster.nodes[host])
+        cluster.start_nodes("node1", *other_hosts)
+        name = cluster.recover_volume("--from node1", via="node1")
+        cluster.wait_until_healthy(via="node1")
+        require_condition(
+            lambda: any(key.endswith(f"/{name}") for key in read_store()),
+            60,
+            "its record",
+        )
+        return f"volume delete {name} --id {name[-16:]} --without-majority"
+
+    first_deletion = recover_from_node1(["node2", "node3"])
+    for index, label in enumerate(["data", "other"]):
+        cluster.write_block("node1", label, index=index)
+        for host in ("node1", "node2", "node3"):
+            cluster.find_block(host, label, index)
+    second_deletion = recover_from_node1(["node4", "node5"], is_corrupt=True)
+    second_name = cluster.volume_name
+    recover_from_node1(["node2", "node3"])
+    cluster.retry_cli(second_deletion, via="node1")
+    assert cluster.try_read_label("node1") == "EIO"
+    require_condition(
+        lambda: second_name not in cluster.try_cli("volume list", via="node1").text,
+        30,
+        "the deletion",
+    )
+    result = cluster.try_cli(first_deletion, via="node1")
+    check_promise(result.returncode == REFUSED, result.text)
+
+
 @register_case()
 def recovered_volume_does_not_serve():
     """Nothing can then tell whether it has a corrupt block."""

@@ -8,10 +8,12 @@ With no fault, on full hosts where a neighbor trimmed 2 MiB every 3 s, 32 MiB of
 **Cause.** The 5 s before `ENOSPC` belonged to the shortage, not to the write. They started again whenever a majority had room for a moment, and at each [abort](crash-beside-full-member-blocks-live-controller.md).
 Such a moment serves only a part of a deep queue. In a recorded run, the first write of each volume completed within 0.8 s of the member's return, so the long waits were sums of short outages.
 
-**Fix.** A write that has waited through one shortage gets no new timeout: it fails in the next, once it is 5 s old. The frontend already sends its age. A controller's successor on the same node inherits the time of the last shortage.
+**Fix.** Shortages that are under 5 s apart count as one for a write that has waited 5 s since the first. The frontend already sends its age. A controller's successor on the same node inherits that period.
 A shortage that only a stalled disk causes still takes its whole 5 s.
 
 **Rejected.** The age alone. After an outage or under a rate limit, a write is old before it meets a shortage. It would fail if the full host returned a moment ahead of the other.
+The first fix failed any write of that age that had seen an earlier shortage. An independent model-run test got `ENOSPC` from it after 1.2 s of one shortage, which an abort had split in two,
+and at once in the second of two restarts 9 s apart. `old_writes_outlast_brief_shortages` shows both.
 
 **Cost.** Such writes get `ENOSPC`, although they would have succeeded later.
 

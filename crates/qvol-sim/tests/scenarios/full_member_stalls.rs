@@ -93,19 +93,28 @@ fn new_data_goes_to_a_slow_disk_beside_a_full_one() {
     });
 }
 
-/// Queues overlapping writes, so that one is in flight at a time. `set_short` starts or ends a shortage.
-/// Each lasts `duration`, and the next follows before the queue has drained.
+/// Queues overlapping writes, so that one is in flight at a time, and takes A's `sync_delay`.
+fn submit_deep_queue(
+    cluster: &mut Cluster,
+    client: ClientIndex,
+    sync_delay: Duration,
+) -> Vec<RequestIndex> {
+    cluster.set_disk_conditions(A, DiskConditions { sync_delay, ..Default::default() });
+    let sectors = |block| get_sectors(block).start..get_sectors(block + 1).end;
+    (SCRATCH_BLOCK + 1..QUEUE_BLOCK_COUNT - 1)
+        .map(|block| cluster.submit(client, Access::Write, sectors(block)))
+        .collect()
+}
+
+/// `set_short` starts or ends a shortage. Each lasts `duration`, and the next follows before a deep queue
+/// has drained.
 fn check_repeated_shortages(
     cluster: &mut Cluster,
     client: ClientIndex,
     duration: Duration,
     set_short: impl Fn(&mut Cluster, bool),
 ) {
-    let conditions = DiskConditions { sync_delay: from_millis(50), ..Default::default() };
-    cluster.set_disk_conditions(A, conditions);
-    for block in SCRATCH_BLOCK + 1..QUEUE_BLOCK_COUNT - 1 {
-        cluster.submit(client, Access::Write, get_sectors(block).start..get_sectors(block + 1).end);
-    }
+    submit_deep_queue(cluster, client, from_millis(50));
     let end_time = cluster.get_time() + 2 * TIMEOUT;
     while cluster.get_time() < end_time {
         for (is_short, duration) in [(true, duration), (false, duration / 10)] {
@@ -166,4 +175,23 @@ fn a_write_gets_the_whole_timeout_after_an_outage() {
         cluster.set_paused(B, false);
         cluster.finish_write(write);
     });
+}
+
+/// A deep queue makes the writes older than their timeout. Each of B's pauses ends within that timeout.
+#[test]
+fn old_writes_outlast_brief_shortages() {
+    for pause_count in [1, 2] {
+        let cluster = &mut Cluster::new(build_engine_options(), QUEUE_BLOCK_COUNT * 4096);
+        let client = cluster.attach_writer(A);
+        exhaust_disk(cluster, C);
+        let writes = submit_deep_queue(cluster, client, from_millis(200));
+        for _ in 0..pause_count {
+            cluster.run_for(from_millis(6000));
+            cluster.set_paused(B, true);
+            cluster.run_for(from_millis(4000));
+            cluster.set_paused(B, false);
+        }
+        cluster.run_for(3 * TIMEOUT);
+        writes.into_iter().for_each(|write| _ = cluster.finish_write(write));
+    }
 }

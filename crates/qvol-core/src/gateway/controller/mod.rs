@@ -180,7 +180,7 @@ impl Controller {
     pub fn into_successor(self, context: &mut Context, mut takeover: Takeover) -> Self {
         self.replication.abort_entries(&mut takeover);
         let mut successor = Self::new(context, takeover);
-        successor.writes.space_checks.last_blocked_at = self.writes.space_checks.last_blocked_at;
+        successor.writes.space_checks.blocked_period = self.writes.space_checks.blocked_period;
         successor
     }
 

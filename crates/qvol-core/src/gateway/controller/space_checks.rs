@@ -89,10 +89,8 @@ pub(super) struct SpaceChecks {
     admissions: BTreeMap<u64, Admission>,
     /// When the current shortage first blocked a write.
     blocked_since: Option<Duration>,
-    /// When any shortage last blocked a write.
-    pub last_blocked_at: Option<Duration>,
-    /// The value of `last_blocked_at` at the start of the current shortage.
-    previously_blocked_at: Option<Duration>,
+    /// From the first to the last blocked write of shortages that were under [`SPACE_TIMEOUT`] apart.
+    pub blocked_period: Option<Range<Duration>>,
 }
 
 impl Check {
@@ -422,16 +420,13 @@ impl SpaceChecks {
         verdict
     }
 
-    /// Records that a write of `age` finds no space, and returns whether it must fail. One that has waited
-    /// through an earlier shortage gets no new timeout, or shortages that end briefly would block a
-    /// deep queue without a limit.
+    /// Records that a write of `age` finds no space, and returns whether it must fail. A shortage that
+    /// ends only briefly gives it no new timeout, or a deep queue would wait without a limit.
     fn has_timed_out(&mut self, context: &Context, group: &Group, age: Duration) -> bool {
-        if self.blocked_since.is_none() {
-            self.previously_blocked_at = self.last_blocked_at;
-        }
-        self.last_blocked_at = Some(context.now);
-        let was_blocked =
-            self.previously_blocked_at.is_some_and(|at| context.get_elapsed(at) <= age);
+        self.blocked_period.take_if(|period| context.get_elapsed(period.end) >= SPACE_TIMEOUT);
+        let period = self.blocked_period.get_or_insert(context.now..context.now);
+        period.end = context.now;
+        let wait = age.min(context.get_elapsed(period.start));
         let duration = context.get_elapsed(*self.blocked_since.get_or_insert(context.now));
         // A disk's stall may be brief, and a new controller has not heard every member yet.
         let may_have_room = |it: &Follower| {
@@ -439,8 +434,7 @@ impl SpaceChecks {
                 it.get_heard_at().is_none() && duration < context.settings.failure_timeout;
             !it.is_full() && (it.is_reachable(context) || is_unknown)
         };
-        duration >= SPACE_TIMEOUT
-            || (was_blocked && age >= SPACE_TIMEOUT && !group.has_quorum(may_have_room))
+        duration >= SPACE_TIMEOUT || (wait >= SPACE_TIMEOUT && !group.has_quorum(may_have_room))
     }
 
     /// Returns what the last check of write `number` has relied on.

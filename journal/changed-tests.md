@@ -233,33 +233,47 @@ The changes that are not listed only follow a new signature, share set-up, give 
 | `generated_name_under_a_quota_without_store`, `rollback_while_holder_crashes.machine_without_client_or_delay`, `second_defect_beside_unreadable_sector.flipped`, `guest_dies_with_its_frontend.reboot` | No longer expected failures, with the same bodies | Right | Stricter |
 | `hosts_of_a_volume_without_a_report`, `slow_disk_is_not_hung`, `restored_listing_is_removed_although_all_its_hosts_restart` | New expected failures | None | Each is a new test. The second shows its bug in about half of its runs, and a run that misses it does not fail |
 
-These changed after that review, and only their authors have judged them:
+## Tests that changed after 2be30526
+
+An independent model-run review read each change up to b530ae88, and ran nothing. No seed changed, and each added expected failure is a new test.
+The changes that are not listed only follow a new signature, or add checks or log lines. a35aa1b7 changed no existing scenario.
+"Restored" marks a check that the review proposed, and that was added after it.
+
+| Test | Change | Old test | Verdict |
+|---|---|---|---|
+| The soak's `unreferenced_kib` | It counts what the node reports as not free, not the files' size, and allows 16 MiB, not 40. `excess_file_kib` allows 40 MiB of growth beyond four times the peak of the data | Wrong: [it counted documented slack](bugs/soak-counts-slack-as-leak.md) | Stricter for leaked blocks. Eased for the files' size: the bound never falls, so files that do not shrink after a replica has left pass. The node's own figure is trusted |
+| The soak's idle memory | 24 MiB of anonymous memory, not 48 MiB of all resident pages | Wrong in counting the program's own pages, which take 32 MiB | Eased by 8 MiB: the old limit left 16, and nodes have 16 to 18. That margin is still smaller than when the old limit was set. The check of growth is the same. The limit stays, since 20 MiB would leave a margin of only 2 |
+| The soak's sampling | Each process must have a recent sample, not any one. Nodes have a `capacity` of 4 GiB | Right | Stricter |
+| `test_leaks.py` | Leaks of 17 MiB must fail, not 41, and three new tests cover slack and uncounted files | Right | Stricter |
+| The audit's `delay_writes_in_proxy` | Each round has its own client ID | Wrong: a handover rightly fences the earlier one | As strict |
+| `late_evidence_of_a_rollback_starts_a_scrub_…`, `a_scrub_repairs_and_reports_a_complete_replica_…` | The set-up marks C complete, where a resync did | Wrong: it required [a loss that is fixed](bugs/majority-serves-without-committed-write.md) | As strict. The set-up still requires the old data to be read, and the assertions are the same |
+| `a_replaced_holder_is_kept_although_its_commits_are_in_the_history` | It is now `a_holder_whose_commits_are_in_the_history_is_not_replaced` | Wrong: the same set-up | Stricter in requiring the write, not only its kept copy. Restored: it requests the move, which must fail and leave the voters unchanged. Eased: it no longer checks that such a holder is kept once replaced, which a controller of 0.3.0 still allows |
+| `a_holder_that_returns_as_a_member_restores_the_write_without_a_witness` | A read must block through the 70 restarts, and then return the write | Wrong: the same set-up | Stricter, but the restarts no longer write. Partly restored: `the_periodic_scrub_restores_the_write_of_a_holder_without_a_witness` has the old body, with C marked complete. No takeover then records the rollback, so it waits 320 s for the scrub, and failed with the old 10 s. It does not check the immediate comparison |
+| `a_slow_majority_appends_…` | No longer an expected failure. It requires 10 s for 400 s | Right | Stricter, also than its first limit of 10 s for 330 s |
+| `lost_host_is_rebuilt_across_many_hosts` | Its size is given as 1,000 MB. A host counts from half a volume, not from 0.5 GB | Right | As strict: both are the same at that size |
+| `late_stale_voters.read_during_resync` | A run is repeated if one of the holder's pauses of 0.2 s, now including the last, took over 0.5 s | Wrong until 4063d85f, before which a silent holder was not awaited | Restored: no run is discarded for its pauses, since the read must now wait through any pause. It also passed 6 runs with pauses of 1.5 s |
+| `undone_deletions.missed_deletion_beside_silent_voter`, `_beside_replaced_disk` | They restart node1 first. The first also checks that the delete does not call the name reserved | Probably wrong: a queued config may delete the copy. That is [unproven](repeated-rust-tests.md) | The workload is eased: node3 no longer returns beside the process that deleted the volume. The assertions are the same or stricter |
+| `disk_that_another_host_has_opened_…` | node3 is down during the swaps, and each disk must have exactly 2 replicas | Eased by the previous change | Stricter in its counts. No controller now runs beside the swapped disks |
+| `a_kill_after_execve_loses_no_write` | It waits until the volume is healthy before the reload | Wrong: the reload was rightly refused | As strict |
+| `removals.disk_of_unlisted_volume_without_store` | It waits for the store's first repair | Wrong: a race in its set-up | As strict |
+| `hosts.gateway_changes_threads.disk` | It ignores an error in deleting a removed disk's directory | Wrong: a backup of `disks.json` may follow the removal | As strict: only the clean-up changed |
+| The harness's `build_command` | It replaces a config file atomically | Wrong: another thread could read an empty file | As strict |
+| `libvirt.storage_copy` | `<shareable/>` on a qvol disk must be refused, not required. A copy without `--migrate-disks` must fail, and one with it must succeed | Right for the old rule | As strict on the guest and its data. The failure was matched only by the word "export", which one of the hook's refusals has too. Restored: that refusal does not pass |
+| `migrated_disks.option_names_qvol_disk` | Its disks are no longer shareable | Right for the old rule | As strict: the hook would refuse them before the alias is tested. Restored as above, so its second round first waits for the guest's I/O |
+| `hidden_restores.third_voter_is_dead` | No longer an expected failure. It waits for three tombstones, not 3 s, and reads the recovered block | Right | Stricter. After its wait of 13 s it now retries the recovery for 60 s, as the review proposed, where it tried once |
+| `lost_retained_replicas.removal_of_lost_disk` | No longer an expected failure. It requires a refusal, and then the removal with `--discard-last-copies` within 30 s | Wrong: a disk that is only unmounted may have the last intact block | Stricter in requiring the retention and a later `ok-to-stop`. Eased in that the removal is retried. Restored: a refusal must name the disk's replica within 20 s, and no attempt may succeed |
+| `full_and_hung_members.slow_disk_is_not_hung` | No longer an expected failure, with the same body | Right | Stricter. It showed its bug in about half of its runs, so the fix rests on the scenario `new_data_goes_to_a_slow_disk_beside_a_full_one` |
+| `full_disks` in `qvol-sim`, and the cases of `drains`, `retained_replicas`, `undone_deletions`, `outage_readers`, `late_owners`, `shared_names`, `wrong_clocks`, `rotation_restarts`, `reconnections`, `migrated_disks` and `migration_faults` | Repeated set-ups became functions | Right | As strict: the steps and assertions are the same |
+
+The review also proposed these changes to tests that were new.
 
 | Test | Change |
 |---|---|
-| `a_kill_after_execve_loses_no_write` | It waits until the volume is healthy before the reload |
-| `undone_deletions.missed_deletion_beside_silent_voter`, `_beside_replaced_disk` | They restart node1 first. The first had failed once in about 20 runs, for an unproven cause |
-| `disk_that_another_host_has_opened_…` | node3 is down during the swaps |
-| `removals.disk_of_unlisted_volume_without_store` | It waits for the store's first repair |
-| `late_stale_voters.read_during_resync` | A run is repeated if the holder's pause of 0.2 s took over 0.5 s |
-| `hosts.gateway_changes_threads.disk` | It ignores an error in deleting a removed disk's directory. One full run failed there, because a backup of `disks.json` arrived meanwhile. A command waits for only one disk's backup, so that a hung disk cannot hold it |
-
-## Tests that changed after 0bf81189
-
-| Test | Change |
-|---|---|
-| `libvirt.storage_copy` | It asserted the old rule, that a copy of local disks needs `<shareable/>` on the qvol disks. That element is now refused, a copy without `--migrate-disks` must still fail beside a running guest, and one with it must succeed |
-| `migrated_disks.option_names_qvol_disk` | Its disks are no longer shareable, which the hook would refuse before the alias is tested |
-| `hidden_restores.third_voter_is_dead` | No longer an expected failure. It waits for the three tombstones instead of 3 s, and also reads the recovered block |
-| `undone_deletions.missed_deletion_beside_silent_voter` | It also checks that the delete does not call the name reserved |
-| `lost_retained_replicas.removal_of_lost_disk` | No longer an expected failure. It expected the removal without any option, which would give up a block on a disk that may only be unmounted. It now requires that refusal, and then the removal with `--discard-last-copies` |
-| The soak's `unreferenced_kib` | It was wrong: [it counted documented slack](bugs/soak-counts-slack-as-leak.md). It leaves that out, and allows 16 MiB, not 40. `excess_file_kib` bounds the slack. Nodes have a `capacity` of 4 GiB, and each process's sampling must last to the end |
-| The soak's idle memory | 24 MiB of anonymous memory, not 48 MiB of all resident pages. Whole idle processes had 13 to 31 MiB when that limit was set, and the program's own pages now take 32. So it is 8 MiB looser than it had become, and probably stricter than it was then |
-| The audit's `delay_writes_in_proxy` | Each round has its own client ID, since a handover fences the earlier one |
-| `late_stale_voters.read_during_resync` | The check of the holder's pauses waits for the last one, which it could miss |
-| `lost_host_is_rebuilt_across_many_hosts` | Its size is given as 1,000 MB. The counts are the same |
-| `full_disks` in `qvol-sim`, and the cases of `drains`, `retained_replicas`, `undone_deletions`, `outage_readers`, `late_owners`, `shared_names`, `wrong_clocks`, `rotation_restarts` and `reconnections` | Repeated set-ups became functions. The steps and assertions are the same |
-| `late_evidence_of_a_rollback_starts_a_scrub_…`, `a_scrub_repairs_and_reports_a_complete_replica_…` | Their set-up relied on [a loss that is fixed](bugs/majority-serves-without-committed-write.md). It now marks C complete, as that resync did. The assertions are the same |
-| `a_replaced_holder_is_kept_although_its_commits_are_in_the_history` | The same set-up. It is now `a_holder_whose_commits_are_in_the_history_is_not_replaced`, and requires the write, not only its kept copy |
-| `a_holder_that_returns_as_a_member_restores_the_write_without_a_witness` | The same set-up. The read must now block through the 70 restarts, where it returned old data |
-| `a_slow_majority_appends_…` | It is no expected failure any more, and requires 10 s for 400 s. Its first limit was 10 s for 330 s |
+| `lost_retained_replicas.removal_of_lost_host`, `other_copies.source_has_unread_corrupt_block` | A refusal must have the expected cause within 20 s, and no attempt may succeed |
+| `undone_deletions.restored_copy_beside_two_dead_voters` | It waits for both hosts and for 13 s before the recovery |
+| `undone_deletions.restore_while_store_is_down`, `machines_are_reverted_while_store_is_down` | The first checks the blocker's volume in the JSON. In the second, a failed `volume list` is no expected failure |
+| `migration_faults.destination_connects_during_hook` | At least one destination must be admitted |
+| `migration_faults.second_start_at_killed_sources_address` | Failed I/O in the set-up is no expected failure |
+| `migrated_disks.copy_after_manual_declaration`, `move_beside_silent_destination` | The hook's refusal does not pass for the copy's failure |
+| `migrated_disks.shareable_disk_moves_to_file.without_hook` | The migration must fail, or leave an intact file system. It required the text of the absent hook |
+| `flapping_shortages.deep_queue` | Each write must succeed or get ENOSPC, and at least one must get it |

@@ -160,7 +160,7 @@ pub fn leave_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
 }
 
 /// Leaves B and C complete without the write to X that only A holds, and A stopped.
-fn lose_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
+pub fn lose_write_below_the_commit_index(cluster: &mut Cluster) -> Value {
     let value = leave_write_below_the_commit_index(cluster);
     let member = cluster.get_member(C);
     cluster.mark_complete(member);

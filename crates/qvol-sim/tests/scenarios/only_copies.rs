@@ -9,7 +9,7 @@ use crate::{
     cluster::*,
     divergence::{
         get_condition, leave_commits_only_on_a, leave_write_below_the_commit_index,
-        run_divergent_scenario, write_via,
+        lose_write_below_the_commit_index, run_divergent_scenario, write_via,
     },
     writer_role::hand_over,
 };
@@ -97,6 +97,10 @@ fn a_holder_whose_commits_are_in_the_history_is_not_replaced() {
         let read = cluster.start_read(reader, X);
         cluster.check_blocked(read, TIMEOUT);
         cluster.remove_rules(&isolation);
+        for node in [B, C] {
+            let call = cluster.build_move(A, D);
+            cluster.call_volume(node, VOLUME, call).unwrap_err();
+        }
         cluster.check_blocked(read, build_options().settings.replace_delay * 2);
         assert_eq!(cluster.list_voters(), [A, B, C]);
         cluster.start_node(A);
@@ -120,6 +124,19 @@ fn a_holder_that_returns_as_a_member_restores_the_write_without_a_witness() {
         cluster.restore_all();
         assert_eq!(cluster.finish_read(read), value);
         cluster.run_for(TIMEOUT);
+        assert_eq!(cluster.read_via(B, X), value);
+    });
+}
+
+/// No takeover sees C's gap, so no config shows the rollback.
+#[test]
+fn the_periodic_scrub_restores_the_write_of_a_holder_without_a_witness() {
+    run_divergent_scenario(3, |cluster| {
+        let value = lose_write_below_the_commit_index(cluster);
+        // More starts than a disk's history holds.
+        outlast_evidence_of_a(cluster, 70);
+        cluster.restore_all();
+        cluster.run_for(TIMEOUT * 32);
         assert_eq!(cluster.read_via(B, X), value);
     });
 }

@@ -32,10 +32,15 @@ def retain_replica_of_lost_disk():
     return cluster
 
 
-def check_removal(cluster, command):
+def check_removal(cluster, command, expected_cause):
     """Only the option may give up the block."""
-    refusal = cluster.try_cli(command)
-    check_promise(refusal.returncode == REFUSED, refusal.text)
+
+    def try_removal():
+        result = cluster.try_cli(command)
+        check_promise(result.returncode == REFUSED, result.text)
+        return expected_cause in result.text
+
+    require_condition(try_removal, 20, f"a refusal with {expected_cause=}")
     command += " --discard-last-copies"
     is_removed = wait_until(lambda: cluster.try_cli(command).returncode == 0, 30, 1)
     check_promise(is_removed, f"{command=} fails")
@@ -44,7 +49,7 @@ def check_removal(cluster, command):
 @register_case(timeout=300)
 def removal_of_lost_disk():
     cluster = retain_replica_of_lost_disk()
-    check_removal(cluster, "disk remove node3 0")
+    check_removal(cluster, "disk remove node3 0", "holds 1 replica")
     cluster.retry_cli("host ok-to-stop node3")
 
 
@@ -52,7 +57,7 @@ def removal_of_lost_disk():
 def removal_of_lost_host():
     cluster = retain_replica_of_lost_disk()
     cluster.kill_nodes("node3")
-    check_removal(cluster, "host remove node3")
+    check_removal(cluster, "host remove node3", "the former replica on node3")
     require_condition(
         lambda: cluster.show_volume().get("retained_nodes") == [], 60, "the release"
     )

@@ -29,7 +29,6 @@ def third_voter_is_dead():
         marker_path.unlink()
     cluster.start_nodes("node1")
     time.sleep(13)
-    result = cluster.try_recover_volume(f"--id {volume_id} --from node1")
-    check_promise(result.returncode == 0, result.text)
+    cluster.recover_volume(f"--id {volume_id} --from node1")
     label = cluster.try_read_label("node1")
     check_promise(label == "data", f"the recovered volume has {label=}")

@@ -40,19 +40,11 @@ def read_during_resync(variant):
             raise Skipped("node1 had stored node2's stamp")
     labels = [client.read_label(3000)]
     cluster.start_nodes(*["node3"] * (variant == "late"))
-    pause_seconds = []
-
-    def resume_holder(pause_time):
-        cluster.signal_nodes(signal.SIGCONT, "node1")
-        pause_seconds.append(time.monotonic() - pause_time)
-
     for _ in range(10):
         time.sleep(0.4)
         cluster.signal_nodes(signal.SIGSTOP, "node1")
-        timer = threading.Timer(0.2, resume_holder, [time.monotonic()])
+        timer = threading.Timer(0.2, cluster.signal_nodes, [signal.SIGCONT, "node1"])
         timer.start()
         labels.append(client.read_label(3000))
     timer.join()
-    if max(pause_seconds) > 0.5:
-        raise Skipped("node1 may have been silent for failure_timeout")
     check_promise(set(labels) == {"new"}, f"the block 'new' reads as {labels}")

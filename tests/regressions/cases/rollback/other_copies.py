@@ -104,9 +104,14 @@ def source_has_unread_corrupt_block():
     cluster.start_nodes(*cluster.nodes)
     damaged_name = cluster.recover_volume("--from node1 --allow-single-copy")
     command = f"volume delete disk --id {volume_id} --without-majority"
-    deletion = cluster.try_cli(command)
+
+    def try_deletion():
+        result = cluster.try_cli(command)
+        check_promise(result.returncode == REFUSED, result.text)
+        return "no second replica has verified" in result.text
+
+    require_condition(try_deletion, 20, "a refusal because of unverified blocks")
     assert cluster.try_read_label("node1", index=index) == "EIO"
-    check_promise(deletion.returncode == REFUSED, deletion.text)
 
     cluster.run_cli("host resync-limits --max-rate 200MiB --min-rate 200MiB")
     cluster.volume_name = "disk"

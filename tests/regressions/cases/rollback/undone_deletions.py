@@ -158,8 +158,9 @@ def restore_while_store_is_down():
     cluster.wait_for_hosts()
     is_healthy = wait_until(lambda: cluster.show_volume().get("state") == "healthy", 80)
     check_promise(is_healthy, cluster.try_cli("volume show disk").text)
-    verdict = cluster.try_cli("host ok-to-stop node1 node2")
-    check_promise(verdict.returncode != 0 and "disk" in verdict.text, verdict.text)
+    verdict = cluster.query_json("host ok-to-stop node1 node2")
+    volumes = [it["volume"] for it in verdict["blockers"]]
+    check_promise(not verdict["is_ok"] and "disk" in volumes, f"{verdict=}")
 
 
 @register_case()
@@ -192,7 +193,7 @@ def machines_are_reverted_while_store_is_down():
     cluster.write_block("node1", index=1)
     cluster.start_nodes("node3")
     cluster.wait_for_hosts()
-    is_listed = wait_until(lambda: cluster.query_json("volume list"), 10)
+    is_listed = wait_until(lambda: cluster.read_json("volume list"), 10)
     check_promise(is_listed, "a volume that serves is not listed")
 
 
@@ -206,6 +207,9 @@ def restored_copy_beside_two_dead_voters():
     delete_with_new_member(cluster)
     restore_members(cluster, MEMBERS[:1])
     cluster.start_nodes("node1", "node4")
+    cluster.wait_for_hosts(2)
+    # The recovery must not succeed only because it precedes node1's reaction to the deletion.
+    time.sleep(13)
     options = f"--id {volume_id} --from node1"
     is_recovered = wait_until(
         lambda: cluster.try_recover_volume(options).returncode == 0, 60, 1

@@ -1,5 +1,6 @@
 """A shortage of space that ends briefly, again and again, does not restart a write's timeout."""
 
+import errno
 import itertools
 import time
 
@@ -31,8 +32,10 @@ def deep_queue():
     start_thread(trim_periodically)
     start_time = time.monotonic()
     data = b"y" * (256 * KIB)
-    client.run_requests([(WRITE, MIB + it * len(data), data) for it in range(128)], 128)
+    requests = [(WRITE, MIB + it * len(data), data) for it in range(128)]
+    errors = {it.errno for it in client.run_requests(requests, 128)} - {0}
     duration = time.monotonic() - start_time
     check_promise(
         duration < 20, f"32 MiB of queued writes were answered after {duration:.1f} s"
     )
+    check_promise(errors == {errno.ENOSPC}, f"the queued writes had {errors=}")

@@ -69,6 +69,16 @@ class Site:
         check_file_system(self.cluster.get_uri("node3"))
 
 
+def check_copy_fails(host, command):
+    """The copy must fail for lack of its export. A refusal of the hook has that word too."""
+    result = host.try_virsh(command)
+    is_copy_error = "export" in result.text and "cannot tell" not in result.text
+    check_promise(
+        result.returncode != 0 and is_copy_error,
+        f"{host.name}: virsh {command} gave {result.text!r}",
+    )
+
+
 def mark_shareable(xml):
     """Marks each qvol disk."""
     return re.sub(r"(</serial>)", r"\1<shareable/>", xml)
@@ -227,7 +237,7 @@ def storage_copy(version):
     first.shut_down_guest()
     site.domain_path.write_text(xml)
     first.run_virsh(f"create {site.domain_path}")
-    first.check_virsh_fails(format_migration(second, options), "export")
+    check_copy_fails(first, format_migration(second, options))
     first.wait_for_progress()
     first.run_virsh(command)
     site.verify_disk(second)

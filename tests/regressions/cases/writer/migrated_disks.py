@@ -6,6 +6,7 @@ from cases.writer.libvirt import (
     SUITES,
     TCP_ENDPOINT,
     Site,
+    check_copy_fails,
     format_migration,
     mark_shareable,
 )
@@ -23,15 +24,14 @@ def option_names_qvol_disk(version):
     # In the second round, the source has an alias from the hook.
     for _ in range(2):
         options = "--live --copy-storage-all --migrate-disks vda"
-        result = source.try_virsh(format_migration(destination, options))
+        check_copy_fails(source, format_migration(destination, options))
         state = source.run_virsh("domstate --reason vm")
-        check_promise(
-            state.startswith("running") and "export" in result.text,
-            f"virsh gave {result.text[:300]!r}, and the guest is {state!r}",
-        )
+        check_promise(state.startswith("running"), f"the guest is {state!r}")
         source.wait_for_progress()
         source.run_virsh(format_migration(destination))
         source, destination = destination, source
+        # The hook may refuse a copy until the guest's next I/O.
+        source.wait_for_progress()
     site.verify_disk(source)
 
 
@@ -47,7 +47,7 @@ def copy_after_manual_declaration():
     report = site.cluster.read_json(f"volume migrate disk --from {export}")
     path.write_text(xml.replace(export, report["guest_export"]))
     options = f"--live --copy-storage-all --migrate-disks vda --xml {path}"
-    source.check_virsh_fails(format_migration(destination, options), "export")
+    check_copy_fails(source, format_migration(destination, options))
     site.verify_disk(source)
 
 
@@ -155,7 +155,8 @@ def move_beside_silent_destination():
     move.check_move_fails("Remove its <shareable/>")
     source.shut_down_guest()
     move.start_source(move.xml)
-    move.check_move_fails("export")
+    check_copy_fails(source, move.command)
+    source.wait_for_progress()
     export = site.cluster.read_json("volume handover copy")["guest_export"]
     move.path.write_text(move.path.read_text().replace(move.export, export))
     move.complete_move()
@@ -179,10 +180,16 @@ def shareable_disk_moves_to_file(variant):
         move.path.write_text(re.sub(r"(?s)<source protocol.*?</source>", element, xml))
 
     start_source(mark_shareable(move.xml))
-    move.check_move_fails("Remove its <shareable/>")
-    source.shut_down_guest()
-    start_source(move.xml)
-    source.run_virsh(move.command)
+    if variant != "without_hook":
+        move.check_move_fails("Remove its <shareable/>")
+    elif source.try_virsh(f"{move.command} --suspend").returncode == 0:
+        # The suspended guest has written nothing to `path`.
+        check_promise(any(path.read_bytes()), "the guest has moved to an empty file")
+        destination.run_virsh("resume vm")
+    if "vm" in source.run_virsh("list --name"):
+        source.shut_down_guest()
+        start_source(move.xml)
+        source.run_virsh(move.command)
     destination.wait_for_progress()
     destination.shut_down_guest()
     check_file_system(path)

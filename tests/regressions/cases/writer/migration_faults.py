@@ -145,11 +145,11 @@ def migrate_and_kill_tcp_source():
     """Returns the cluster, the source's options, and the guest, which is still the successor."""
     cluster = start_cluster()
     source = start_guest(cluster, "node1", "tcp")
-    check_io(source, "aio_write -P 1 0 4k")
+    source.complete_io("aio_write -P 1 0 4k")
     guest = start_destination(cluster, source, "node2", "tcp")
     run_migration(source, guest)
     source.kill_process()
-    check_io(guest, "aio_read -P 1 0 4k")
+    guest.complete_io("aio_read -P 1 0 4k")
     return cluster, source.disk_arguments, guest
 
 
@@ -213,6 +213,7 @@ def destination_connects_during_hook():
         )
     config_path = cluster.config_path.with_name("proxied.toml")
     config_path.write_text(config)
+    admitted_indexes = []
 
     def check_hook(packet_index):
         """Returns whether the hook has sent that many packets."""
@@ -235,6 +236,7 @@ def destination_connects_during_hook():
             f"at {packet_index=}, the hook gave {result.text!r}, and {fences=}",
         )
         for destination in destinations:
+            admitted_indexes.append(packet_index)
             destination.disconnect()
             require_condition(
                 lambda: not cluster.show_volume()["successor"], 20, "the end"
@@ -242,5 +244,7 @@ def destination_connects_during_hook():
         return next(indexes) > packet_index
 
     packet_count = next(it for it in itertools.count() if not check_hook(it))
-    check_promise(packet_count > 0, f"the proxies have seen {packet_count=}")
+    check_promise(
+        admitted_indexes, f"of {packet_count=}, destinations had {admitted_indexes=}"
+    )
     source.write_block(0)

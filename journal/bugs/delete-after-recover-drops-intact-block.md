@@ -23,7 +23,7 @@ The second fix had four gaps. One came from reading, and an independent model-ru
 
 **Cost.** If no host can take a second replica, the old copies stay. That includes hosts that those copies fill, as an independent model-run test showed. The refusal and the runbook name the exit: recover each, and delete the result. Accepting a scrub of the sole voter was not tried. An earlier volume of the same name can cause a refusal too, while its recovery is down or corrupt.
 
-**Open.** If the old volume is itself recovered, and the next volume of its chain is gone, nothing links it to the last: the expected failure `other_copies.second_of_three_recoveries_is_deleted`.
+An independent model-run test then broke the chain of an old volume that is itself recovered. Its own `original_name` now counts, except for its source and its siblings: `other_copies.second_of_three_recoveries_is_deleted`.
 
 **Left.** No node knows a recovered volume whose only host dies before its first report, and before another host has a replica.
 

@@ -603,11 +603,18 @@ fn find_corrupt_recovery(
     recovered.retain(|it| it.location.volume != origin);
     let ids = BTreeSet::from_iter(recovered.iter().map(|it| it.location.volume));
     let sources = BTreeSet::from_iter(recovered.iter().filter_map(SurveyedVolume::get_origin));
+    let config = survey.list_copies(origin).into_iter().find_map(|(_, copy)| copy.config.as_ref());
+    let first_name = config.and_then(|it| it.original_name.as_deref()).unwrap_or(origin_name);
+    let parent = config.and_then(|it| it.recovered_from);
     // If no replica of a volume answers, or its source is gone, only its name shows its descent.
     let get_source = |volume: &SurveyedVolume| {
         let VolumeReport { name, original_name, .. } = &volume.report;
         let may_descend = match volume.get_origin() {
-            Some(source) => !ids.contains(&source) && original_name.as_deref() == Some(origin_name),
+            // Two siblings without a majority would block each other's deletion.
+            Some(source) if parent == Some(source) || parent == Some(volume.location.volume) => {
+                false
+            }
+            Some(source) => !ids.contains(&source) && original_name.as_deref() == Some(first_name),
             None => *name == NameKind::Recovered.format_name(origin_name, volume.location.volume),
         };
         if may_descend { Some(origin) } else { volume.get_origin() }

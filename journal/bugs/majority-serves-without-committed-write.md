@@ -33,6 +33,7 @@ The same holds until B or C has stored a commit index that covers the write. `a_
 **Cost.** Such a volume now waits where it served old data. That includes restored backups of different ages that were declared exact, if a third is missing. A stale replica's report grows by up to 2 KiB.
 Beside a dead voter, a read that needs two stale ones waits for their first reports. A controller of 0.3.0 makes none of these checks.
 
-**Tests.** In the simulator: `a_majority_that_lacks_a_committed_write_waits_for_its_holder`, `…_can_be_recovered`, `other_gaps_do_not_hide_a_write_that_a_majority_lacks` and `a_full_voter_does_not_resync_from_a_reverted_one_before_the_holder_reports`.
+**Tests.** In the simulator: `a_majority_that_lacks_a_committed_write_waits_for_its_holder`, `…_can_be_recovered` and `other_gaps_do_not_hide_a_write_that_a_majority_lacks`.
+`a_full_voter_does_not_resync_from_…` has the third row's faults, but passes without the wait for a current report too. The finder's script, which failed in 3 runs of 10, passed 3 runs.
 For the later two: `a_read_does_not_count_the_replies_that_preceded_a_resync`, `newer_gaps_do_not_hide_a_write_whose_holder_is_stalled` and `…_is_late_for_a_takeover`.
 `two_stale_voters_with_hundreds_of_gaps_serve_without_the_third` checks that forgotten ranges block nothing.

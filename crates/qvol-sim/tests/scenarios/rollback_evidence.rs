@@ -795,7 +795,8 @@ fn a_full_voter_does_not_resync_from_a_reverted_one_before_the_holder_reports() 
         let value = revert_b_without_stamp(cluster, 3, false);
         cluster.remove_all_rules();
         cluster.set_disk_conditions(C, DiskConditions { is_full: true, ..Default::default() });
-        let reports = cluster.intercept(Action::Drop, &[A], ANY, match_reply!(Report(_)));
+        let filter = match_reply!(Report(_) | Ack { .. } | NeedsConfig);
+        let reports = cluster.intercept(Action::Drop, &[A], ANY, filter);
         [A, B, C].into_iter().for_each(|node| cluster.start_node(node));
         cluster.run_for(TIMEOUT);
         cluster.remove_rules(&[reports]);
@@ -852,13 +853,15 @@ fn newer_gaps_do_not_hide_a_write_whose_holder_is_stalled() {
 fn newer_gaps_do_not_hide_a_write_whose_holder_is_late_for_a_takeover() {
     run_scenario(|cluster| {
         let (client, value) = write_after_common_gap(cluster);
-        cluster.set_paused(A, true);
-        cluster.restart(B);
+        cluster.remove_client(client);
+        let epoch = cluster.get_config(VOLUME).version.epoch;
+        let rule = cluster.intercept(Action::Drop, ANY, &[A], move |message| {
+            matches!(message, Message::ToReplica(address, _) if address.epoch > epoch)
+        });
+        let client = cluster.attach_writer(C);
         let read = cluster.start_read(client, X);
-        let configs = cluster.intercept(Action::Watch, ANY, &[C], match_request!(Configure(_)));
-        cluster.wait_for_match(configs);
-        cluster.check_blocked(read, from_millis(600));
-        cluster.set_paused(A, false);
+        cluster.check_blocked(read, from_millis(300));
+        cluster.remove_rules(&[rule]);
         assert_eq!(cluster.finish_read(read), value);
     });
 }

@@ -22,4 +22,13 @@ A slow device now appends regardless, into regions that are 15/16 free. At depth
 
 **Cost.** The rate starts to fall after 45 s instead of 90 s. Appended ranges are slower to read until the disk has recovered and rewritten them. Until then it can lack empty regions, which also splits large first writes.
 
+**Still open: large writes on the fragmented disk.** An independent model-run test gave two disks of 400 MiB 55 ms a request, and 260 s of dense 4 KiB overwrites. Then it sent writes of 256 KiB at depth 4 to 8. The longest waits, in one run each:
+
+| | 4 KiB | Large overwrites | Large first writes |
+|---|---|---|---|
+| Appending stops on a fragmented disk | 20 s | 20 s | 43 s |
+| **It goes on** | 4 s | 49 s | 38 s |
+
+So the change moves the wait from small overwrites to large ones, and neither rule stays under 30 s. Large writes have no expected failure of their own. Not tried: keeping some empty regions for them.
+
 **Tests.** `a_slow_majority_serves_overwrites_in_place_within_10_s_during_a_long_write_back` in the simulator. `a_slow_majority_appends_dense_overwrites_and_serves_deep_queues_within_10_s` covers the appended ones.

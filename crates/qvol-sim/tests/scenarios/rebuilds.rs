@@ -387,3 +387,23 @@ fn replicas_in_doubt_make_room_together_if_none_is_large_enough() {
         world.list_volumes().filter(is_replaced).count() == 2
     });
 }
+
+/// B and C each lack another write, and A's disk hangs before they have copied it.
+#[test]
+fn two_stale_voters_resync_from_each_other_beside_a_hung_disk() {
+    run_scenario(|cluster| {
+        let client = cluster.attach_remote_writer();
+        let resyncs = cluster.block_resync(&[B, C]);
+        cluster.write_without(&[B], client, X);
+        cluster.write_without(&[C], client, Y);
+        cluster.set_disk_stalled(A, true);
+        cluster.intercept(Action::Drop, ANY, &[A], match_request!(Scan { .. }));
+        cluster.write(client, SCRATCH_BLOCK);
+        cluster.run_for(from_millis(3000));
+        assert!(cluster.is_stale(B) && cluster.is_stale(C));
+        cluster.remove_rules(&[resyncs]);
+        cluster.run_for(2 * TIMEOUT);
+        assert!(!cluster.is_stale(B) && !cluster.is_stale(C), "the resyncs wait for A");
+        cluster.restore_all();
+    });
+}

@@ -960,3 +960,33 @@ fn a_tail_entry_survives_its_holder_and_controller_failing_in_the_takeover() {
         assert_eq!(cluster.read_via(B, X), value, "the acknowledged write is lost");
     });
 }
+
+#[test]
+fn reported_gaps_block_no_read_beside_a_hung_disk() {
+    check_read_beside_hung_disk(50);
+}
+
+/// An expected failure: B's gap lies among those that C's reports omit, so they may be the same.
+/// See `journal/bugs/reads-wait-for-hung-disk-beside-many-gaps.md`.
+#[test]
+#[should_panic(expected = "the read waits for the hung disk")]
+fn omitted_gaps_block_no_read_beside_a_hung_disk() {
+    check_read_beside_hung_disk(140);
+}
+
+fn check_read_beside_hung_disk(newer_gap_count: usize) {
+    run_scenario(|cluster| {
+        let client = cluster.attach_remote_writer();
+        cluster.block_resync(&[A, B, C]);
+        cluster.write_without(&[C], client, X);
+        cluster.write_without(&[B], client, X);
+        write_with_gaps(cluster, client, [C, A], newer_gap_count);
+        cluster.set_disk_stalled(A, true);
+        cluster.intercept(Action::Drop, ANY, &[A], match_request!(Query { .. }));
+        cluster.write(client, Y);
+        let read = cluster.start_read(client, X);
+        cluster.run_for(TIMEOUT);
+        assert!(cluster.get_request(read).outcome.is_some(), "the read waits for the hung disk");
+        cluster.restore_all();
+    });
+}

@@ -200,8 +200,12 @@ impl Follower {
 
     /// Whether the member can store new data now, even if slowly. One whose disk hangs still answers leases.
     pub fn accepts_new_data(&self, context: &Context) -> bool {
-        let is_blocked = self.get_report().is_some_and(|it| it.is_stalled && !it.is_progressing);
-        !self.is_full() && !is_blocked && self.is_reachable(context)
+        !self.is_full() && !self.is_blocked() && self.is_reachable(context)
+    }
+
+    /// Whether the member's disk has stalled, and is not merely slow.
+    pub(super) fn is_blocked(&self) -> bool {
+        self.get_report().is_some_and(|it| it.is_stalled && !it.is_progressing)
     }
 
     pub fn lacks_image(&self) -> bool {

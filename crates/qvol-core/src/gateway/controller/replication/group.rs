@@ -309,6 +309,9 @@ impl Group {
             });
             return Some(ResyncOrder { sources, is_quorum: false, rank });
         }
+        // Each chunk waits for all sources, and a voter whose disk hangs still answers leases.
+        let mut voters = Vec::from_iter(voters);
+        voters.sort_by_key(|voter| voter.is_blocked());
         for voter in voters {
             sources.push(voter.get_member());
             let is_source = |member| member == target || sources.contains(&member);

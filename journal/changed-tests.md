@@ -262,7 +262,7 @@ The changes that are not listed only follow a new signature, or add checks or lo
 | `migrated_disks.option_names_qvol_disk` | Its disks are no longer shareable | Right for the old rule | As strict: the hook would refuse them before the alias is tested. Restored as above, so its second round first waits for the guest's I/O |
 | `hidden_restores.third_voter_is_dead` | No longer an expected failure. It waits for three tombstones, not 3 s, and reads the recovered block | Right | Stricter. After its wait of 13 s it now retries the recovery for 60 s, as the review proposed, where it tried once |
 | `lost_retained_replicas.removal_of_lost_disk` | No longer an expected failure. It requires a refusal, and then the removal with `--discard-last-copies` within 30 s | Wrong: a disk that is only unmounted may have the last intact block | Stricter in requiring the retention and a later `ok-to-stop`. Eased in that the removal is retried. Restored: a refusal must name the disk's replica within 20 s, and no attempt may succeed |
-| `full_and_hung_members.slow_disk_is_not_hung` | No longer an expected failure, with the same body | Right | Stricter. It showed its bug in about half of its runs, so the fix rests on the scenario `new_data_goes_to_a_slow_disk_beside_a_full_one` |
+| `full_and_hung_members.slow_disk_is_not_hung` | An expected failure again, with the same body. a35aa1b7 had taken it off the list | Right | As at 0bf81189. The fix is partial, and the case still shows its bug in some runs |
 | `full_disks` in `qvol-sim`, and the cases of `drains`, `retained_replicas`, `undone_deletions`, `outage_readers`, `late_owners`, `shared_names`, `wrong_clocks`, `rotation_restarts`, `reconnections`, `migrated_disks` and `migration_faults` | Repeated set-ups became functions | Right | As strict: the steps and assertions are the same |
 
 The review also proposed these changes to tests that were new.

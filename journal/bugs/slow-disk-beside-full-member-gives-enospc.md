@@ -1,4 +1,4 @@
-# Beside a full member, a slow disk with room caused ENOSPC
+# Beside a full member, a slow disk with room causes ENOSPC (open)
 
 **Found by** an independent model-run test of the core.
 
@@ -6,11 +6,13 @@
 
 **Cause.** A member [had no room](write-hung-beside-full-and-hung-disk.md) while it reported a stall, which is a sync of over 0.5 s. A report did not tell a slow disk from a hung one.
 
-**Fix.** A report says whether the disk makes progress at its recent rate, and such a member has room. It is still skipped, so overwrites go to the full member.
+**Partial fix.** A report says whether the disk makes progress at its recent rate, and such a member has room. It is still skipped, so overwrites go to the full member.
 A write that the full one declines is admitted for the slow one, which gets it as it gets any late entry.
 
 **Rejected.** Not skipping the slow member would give its latency to all overwrites. Waiting for the end of its stall has no limit if another volume keeps the disk busy.
 
 **Cost.** One field, which 011c162 ignores. Its members still have no room during a stall. Writes that follow new data in the log wait for the slow disk.
 
-**Tests.** `full_and_hung_members.slow_disk_is_not_hung`, and the scenario `new_data_goes_to_a_slow_disk_beside_a_full_one`.
+**Still open.** With that change, a release build got `ENOSPC` in 2 of 24 runs, eight at a time, and once in CI.
+
+**Tests.** The scenario `new_data_goes_to_a_slow_disk_beside_a_full_one` covers the partial fix. `full_and_hung_members.slow_disk_is_not_hung` is an expected failure.

@@ -6,10 +6,11 @@
 
 **Cause.** libvirt calls the hook `release` after a failed start too, and that cancelled the migration to any destination with its export name.
 
-**Fix.** The hook spares a destination that is still connected after 10 s.
+**Fix.** The hook spares a destination that is still connected after 10 s. It cancels only after 3 s without a connection in one epoch.
+The first fix trusted a single sample, and a second independent test fenced the guest by stopping the controller's node: the next controller answers before the frontends have reopened their sessions.
 
-**Cost.** Such a refusal takes 10 s longer. A killed destination whose close does not reach its node needs `volume migrate --cancel`.
+**Cost.** Such a refusal takes 10 s longer, and the cancellation after a killed destination 3 s. A killed destination whose close does not reach its node needs `volume migrate --cancel`.
 
-**Limit.** If the running guest has also lost its connection, and has sent no request since, it is still fenced. Only a record of what this host's hook has declared could tell the two apart.
+**Limit.** If the running guest has also lost its connection, and has sent no request since, or its node needs over 3 s to reach a new controller, it is still fenced. Only a record of what this host's hook has declared could tell the two apart.
 
-**Test.** `migration_faults.refused_start_has_guests_name`.
+**Tests.** `migration_faults.refused_start_has_guests_name`, `hook_fences.controller_stops_during_release`.

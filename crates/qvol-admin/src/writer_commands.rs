@@ -94,23 +94,34 @@ pub(crate) async fn declare_migration(
 }
 
 /// Fails if a declaration on `version` would fence a destination. Its record counts, and not its
-/// connection: an incoming QEMU reconnects only at the switchover.
+/// connection: an incoming QEMU reconnects only at the switchover. A destination with the name of `source`
+/// would fence the writer instead, so it must be connected, and the writer disconnected.
 pub(crate) async fn check_no_other_destination(
     source: &GuestExport,
     version: &VolumeVersion,
     read_volume: impl AsyncFn() -> ApiResult<VolumeReport>,
 ) -> ApiResult<()> {
-    if version.successor.as_ref().is_none_or(|name| *name == source.guest.to_string()) {
-        return Ok(());
-    }
+    let Some(successor) = &version.successor else { return Ok(()) };
+    let has_sources_name = *successor == source.guest.to_string();
     let deadline = Instant::now() + EXIT_PROOF_TIMEOUT;
-    // Without the controller's answer, the config can be older than `version`.
-    let may_have_record =
-        |volume: VolumeReport| volume.controller.is_none() || volume.has_recorded_successor();
-    while may_have_record(read_volume().await?) {
+    let is_safe = |volume: VolumeReport| {
+        let has_migrated = has_sources_name
+            && volume.has_connected_client(ClientRole::Successor)
+            && !volume.has_connected_client(ClientRole::Writer);
+        // Without the controller's answer, the config can be older than `version`.
+        volume.controller.is_some() && (has_migrated || !volume.has_recorded_successor())
+    };
+    while !is_safe(read_volume().await?) {
         if Instant::now() >= deadline {
+            let remedy = match has_sources_name {
+                true => format!(
+                    "If the guest already runs as {source}, repeat the migration after its next \
+                     write on that disk. Only if"
+                ),
+                false => "If".into(),
+            };
             return Err(ApiError::refused(format!(
-                "the destination of another migration may still run. If that migration has \
+                "the destination of another migration may still run. {remedy} that migration has \
                  failed, run `qvol volume migrate {} --cancel`",
                 source.volume_name
             )));

@@ -58,6 +58,10 @@ impl VolumeReport {
         self.successor.as_ref().is_some_and(|it| it.client.is_some())
     }
 
+    pub fn has_connected_client(&self, role: ClientRole) -> bool {
+        self.clients.iter().any(|it| it.role == role && it.is_connected)
+    }
+
     /// Returns what ends the record of a writer that has exited.
     pub fn describe_writer_remedy(&self) -> String {
         match self.has_recorded_successor() {

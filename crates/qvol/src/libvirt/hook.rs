@@ -20,6 +20,9 @@ use crate::{commands::print_text, config::Config, credentials::connect_client};
 const SOCKET_QUERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a destination that has just exited may still be reported as connected.
 const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a destination must stay disconnected in one epoch. A new controller answers before the
+/// frontends have reopened their sessions.
+const MIN_DISCONNECTION_DURATION: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const SHAREABLE_REMEDY: &str =
     "Remove its <shareable/>, restart the guest, and name the disks to copy with --migrate-disks";
@@ -141,7 +144,7 @@ fn check_storage_copy(client: &Client, disk: &DomainDisk) -> anyhow::Result<()> 
     let volume = client.get_selected_volume(&disk.export.to_selector())?;
     // The alias would fail the copy of such a target too, but without this advice.
     ensure!(
-        volume.clients.iter().any(|it| it.role == ClientRole::Writer && it.is_connected),
+        volume.has_connected_client(ClientRole::Writer),
         "cannot tell whether the guest already uses {name}, whose writer is not connected. If --xml moves \
          the guest to that volume, run `qvol volume handover {name}`, and put the printed export name \
          in that XML. Otherwise repeat the migration after the guest's next I/O on that disk"
@@ -237,11 +240,15 @@ fn may_hold_role(disk: &DomainDisk) -> bool {
     }
 }
 
-/// The domain's QEMU has exited. Tries every disk, and returns the first error.
+/// The domain's QEMU has exited. Tries all disks concurrently, and returns the first error.
 fn cancel_migrations(client: &Client, disks: &[DomainDisk]) -> anyhow::Result<()> {
     let deadline = Instant::now() + DISCONNECTION_TIMEOUT;
-    let results = disks.iter().map(|disk| cancel_ended_migration(client, &disk.export, deadline));
-    Vec::from_iter(results).into_iter().collect()
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(disks.iter().map(|DomainDisk { export, .. }| {
+            scope.spawn(move || cancel_ended_migration(client, export, deadline))
+        }));
+        threads.into_iter().try_for_each(|it| it.join().expect("a cancellation has panicked"))
+    })
 }
 
 /// Spares a destination that is connected at `deadline`: libvirt also calls the hook for a refused second
@@ -252,17 +259,27 @@ fn cancel_ended_migration(
     deadline: Instant,
 ) -> anyhow::Result<()> {
     let selector = export.to_selector();
+    // The epoch and the time of the first of consecutive samples without a connection.
+    let mut disconnection: Option<(u64, Instant)> = None;
     loop {
         let volume = client.get_selected_volume(&selector)?;
-        let is_successor = volume.successor.is_some_and(|it| it.name == export.guest.to_string());
+        let now = Instant::now();
+        if volume.successor.as_ref().is_none_or(|it| it.name != export.guest.to_string()) {
+            return Ok(());
+        }
         // Only the controller knows the connections.
-        let may_be_connected = volume.controller.is_none()
-            || volume.clients.iter().any(|it| it.role == ClientRole::Successor && it.is_connected);
-        if !(is_successor && may_be_connected) {
-            client.cancel_migration(&selector, Some(&export.guest))?;
+        let is_disconnected =
+            volume.controller.is_some() && !volume.has_connected_client(ClientRole::Successor);
+        disconnection =
+            disconnection.filter(|(epoch, _)| is_disconnected && *epoch == volume.epoch);
+        if disconnection.is_none() && now >= deadline {
             return Ok(());
-        } else if Instant::now() >= deadline {
-            return Ok(());
+        } else if is_disconnected {
+            let (_, since) = *disconnection.get_or_insert((volume.epoch, now));
+            if !volume.has_recorded_successor() || now - since >= MIN_DISCONNECTION_DURATION {
+                client.cancel_migration(&selector, Some(&export.guest))?;
+                return Ok(());
+            }
         }
         thread::sleep(POLL_INTERVAL);
     }

@@ -19,12 +19,20 @@ The second fix had four gaps. One came from reading, and an independent model-ru
 | After `--allow-single-copy`, the delete could precede that copy, so nothing knew of the block | It is refused while a descendant has one voter |
 | If no host of the recovered volume answered, no config showed its origin | A listed volume with the old one's name and `.r-ID` counts as a descendant |
 | After a second recovery, the volume in between may be gone | So does one whose `original_name` is the old one's. By its prefix alone, one generated name's recovery blocked the deletion of another |
-| Once the old majority had returned, a plain delete had no check | It has the same one if the node's catalog lists a recovery, unless `--force` is given. Other deletes ask no further host |
+| Once the old majority had returned, a plain delete had no check | It has the same one if the node's catalog lists a recovery, unless `--force` is given. Other deletes ask no further host while the catalog is current |
 
-**Cost.** If no host can take a second replica, the old copies stay. That includes hosts that those copies fill, as an independent model-run test showed. The refusal and the runbook name the exit: recover each, and delete the result. Accepting a scrub of the sole voter was not tried. An earlier volume of the same name can cause a refusal too, while its recovery is down or corrupt.
+**Cost.** If no host can take a second replica, the old copies stay. That includes hosts that those copies fill, as an independent model-run test showed. The refusal and the runbook name the exit: recover each, and delete the result. This stall is open: `other_copies.old_copies_fill_the_disks`. Accepting a scrub of the sole voter was not tried. An earlier volume of the same name can cause a refusal too, while its recovery is down or corrupt.
 
 An independent model-run test then broke the chain of an old volume that is itself recovered. Its own `original_name` now counts, except for its source and its siblings: `other_copies.second_of_three_recoveries_is_deleted`.
 
-**Left.** No node knows a recovered volume whose only host dies before its first report, and before another host has a replica.
+A further one found three more gaps.
+
+| Gap | Now | Test in `other_copies` |
+|---|---|---|
+| With the store down, no catalog listed the recovery, so a plain delete had no check | If the catalog is not current, each plain delete surveys the hosts that are not down | `old_majority_returns_while_store_is_down` |
+| A silent `vm.r-ID` blocked the delete of every `vm.g-ID` | Its stored `recovered_from` decides. If that source is gone, a generated name must also share a host with it | `silent_recovery_of_other_generated_name` |
+| `host remove` banned a copy that had been silent during the delete | It has the same check. A silent copy counts only for a reported corrupt block, and not with `--discard-last-copies` | `host_of_abandoned_copy_is_removed` |
+
+**Left.** `disk remove` lacks that check. A silent `vm.r-ID` still blocks an unrelated `vm.g-ID` if the store is down, or if its source is gone and they share a host. One that shares none, and whose source in between is gone, does not guard its first volume. No node knows a recovered volume whose only host dies before its first report, and before another host has a replica.
 
 **Tests.** `other_copies.source_has_corrupt_block`, `.source_has_unread_corrupt_block`, `.old_majority_returns_with_intact_block`, `.recovered_volume_does_not_serve` and `.recovered_volume_has_only_silent_hosts`; in `qvol-admin`, `abandonment_spares_a_second_recovery_whose_source_is_no_longer_listed`.

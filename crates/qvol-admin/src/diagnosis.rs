@@ -178,7 +178,8 @@ fn diagnose_volume_in_racks(volume: &VolumeReport, failed_racks: &FailedRacks<'_
             format!("the former replica on {nodes} may have the only intact copy of a block"),
             format!(
                 "run {nodes} with its disk until the block is repaired, or overwrite the block. If that \
-                 disk is gone for good, pass --discard-last-copies to `qvol disk remove` or `qvol host remove`"
+                 disk is gone for good, pass --discard-last-copies to `qvol disk remove` or `qvol host remove`. \
+                 Once the disk is removed, only the overwrite remains"
             ),
         ));
     }

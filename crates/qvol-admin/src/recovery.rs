@@ -1,6 +1,9 @@
 //! For a volume whose majority is gone for good: makes one copy a new volume, or deletes the copies.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use qvol_catalog::{IntentKind, Operation, OperationReply};
@@ -13,13 +16,19 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    cluster::DOWN_TIMEOUT, maintenance::find_host, maintenance::removals::StoreAccess,
-    service::Service, survey::Survey, surveyed_volume::SurveyedVolume, *,
+    cluster::{Awaited, DOWN_TIMEOUT},
+    maintenance::find_host,
+    maintenance::removals::StoreAccess,
+    service::Service,
+    survey::Survey,
+    surveyed_volume::SurveyedVolume,
+    *,
 };
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
 const RECHECK_COUNT: usize = 3;
 const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CORRUPT_BLOCK_DEFECT: &str = "it has a corrupt block. First overwrite the block";
 
 /// One replica, as its own host reports it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -366,29 +375,67 @@ impl Service {
     }
 
     /// Refuses the plain delete of a volume whose majority has returned, while a recovery may need it.
-    /// Only a listed recovery makes it ask the hosts.
+    /// Only a listed recovery, or a catalog that is not current, makes it ask the hosts.
     pub(crate) async fn check_recoveries(
         &self,
         name: &str,
         volume: &VolumeVersion,
     ) -> ApiResult<()> {
+        let is_catalog_current = self.cluster.is_catalog_current();
         let catalog = self.cluster.get_catalog().await?;
-        let listed = catalog.volumes.iter().filter(|(other, it)| {
+        let is_candidate = |other: &str, it: &VolumeLocation| {
             NameKind::Recovered.matches_name(other)
                 && (it.volume != volume.id && it.tenant == volume.tenant_id)
-                && **other == NameKind::Recovered.format_name(name, it.volume)
-        });
-        let names = Vec::from_iter(listed.map(|(other, _)| other.clone()));
-        if names.is_empty() {
+                && other == NameKind::Recovered.format_name(name, it.volume)
+        };
+        let awaited = match catalog.volumes.iter().any(|(other, it)| is_candidate(other, it)) {
+            true => Awaited::AllHosts,
+            false if is_catalog_current => return Ok(()),
+            false => Awaited::HostsNotDown,
+        };
+        let survey = self.cluster.survey_all_with(awaited).await?;
+        let mut candidates = survey.list_volumes();
+        candidates.retain(|it| is_candidate(&it.report.name, &it.location));
+        if candidates.is_empty() {
             return Ok(());
         }
-        let survey = self.cluster.survey_all().await?;
         match self.confirm_corrupt_recovery(&survey, name, volume.id).await? {
-            Some((recovered, defect)) if names.contains(&recovered) => Err(ApiError::refused(
-                format!("{recovered} may need its data, because {defect}, or pass --force"),
-            )),
+            Some((recovered, defect))
+                if candidates.iter().any(|it| it.report.name == recovered) =>
+            {
+                Err(ApiError::refused(format!(
+                    "{recovered} may need its data, because {defect}, or pass --force"
+                )))
+            }
             _ => Ok(()),
         }
+    }
+
+    /// Refuses the removal of `node` while a recovery may need its copy of an abandoned volume. A silent
+    /// copy counts only for a known corrupt block, because a second replica may need a new host first.
+    pub(crate) async fn check_abandoned_copies(
+        &self,
+        survey: &Survey,
+        node: NodeId,
+        discards_last_copies: bool,
+    ) -> ApiResult<()> {
+        let protects_silent_copy = !discards_last_copies && !survey.has_listed_replicas(node);
+        for (id, volume) in survey.catalog.abandoned_volumes.iter() {
+            let has_copy = survey.list_copies(*id).iter().any(|(host, _)| *host == node);
+            if (has_copy || (protects_silent_copy && volume.location.nodes.contains(&node)))
+                && let Some((recovered, defect)) =
+                    self.confirm_corrupt_recovery(survey, &volume.name, *id).await?
+                && (has_copy || defect == CORRUPT_BLOCK_DEFECT)
+            {
+                return Err(ApiError::refused(format!(
+                    "{recovered} may need the copy of {} ({id}) on {}, because {defect}, or recover \
+                     that copy too. To give it up, pass --discard-last-copies while that node is stopped",
+                    volume.name,
+                    survey.get_name(node)
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// As [`find_corrupt_recovery`], but a survey during a handover or a repair is repeated.
@@ -398,14 +445,39 @@ impl Service {
         name: &str,
         origin: VolumeId,
     ) -> ApiResult<Option<(String, &'static str)>> {
-        let mut finding = find_corrupt_recovery(survey, name, origin);
+        let sources = self.query_stored_sources(survey, name).await;
+        let mut finding = find_corrupt_recovery(survey, name, origin, &sources);
         for _ in 0..RECHECK_COUNT {
             if finding.is_some() {
                 tokio::time::sleep(RECHECK_INTERVAL).await;
-                finding = find_corrupt_recovery(&self.cluster.survey_all().await?, name, origin);
+                finding = find_corrupt_recovery(
+                    &self.cluster.survey_all().await?,
+                    name,
+                    origin,
+                    &sources,
+                );
             }
         }
         Ok(finding)
+    }
+
+    /// Returns the stored `recovered_from` of each silent volume that is named like a recovery of `name`.
+    async fn query_stored_sources(
+        &self,
+        survey: &Survey,
+        name: &str,
+    ) -> BTreeMap<VolumeId, VolumeId> {
+        let silent = survey.catalog.volumes.iter().filter(|(other, it)| {
+            **other == NameKind::Recovered.format_name(name, it.volume)
+                && survey.list_copies(it.volume).is_empty()
+        });
+        let queries =
+            silent.map(|(other, _)| self.query_store(Operation::GetRecord(other.clone())));
+        let sources = join_all(queries).await.into_iter().filter_map(|reply| match reply? {
+            OperationReply::Record(Some(record)) => Some((record.volume, record.recovered_from?)),
+            _ => None,
+        });
+        sources.collect()
     }
 
     /// Covers a volume that neither a host nor the catalog lists: one that is deleted or abandoned
@@ -598,26 +670,38 @@ fn find_corrupt_recovery(
     survey: &Survey,
     origin_name: &str,
     origin: VolumeId,
+    stored_sources: &BTreeMap<VolumeId, VolumeId>,
 ) -> Option<(String, &'static str)> {
     let mut recovered = survey.list_volumes();
-    recovered.retain(|it| it.location.volume != origin);
+    let origins = recovered.extract_if(.., |it| it.location.volume == origin);
+    let origin_hosts = Vec::from_iter(origins.flat_map(|it| it.location.nodes));
+    let get_known_source = |volume: &SurveyedVolume| {
+        volume.get_origin().or_else(|| stored_sources.get(&volume.location.volume).copied())
+    };
     let ids = BTreeSet::from_iter(recovered.iter().map(|it| it.location.volume));
     let sources = BTreeSet::from_iter(recovered.iter().filter_map(SurveyedVolume::get_origin));
     let config = survey.list_copies(origin).into_iter().find_map(|(_, copy)| copy.config.as_ref());
     let first_name = config.and_then(|it| it.original_name.as_deref()).unwrap_or(origin_name);
     let parent = config.and_then(|it| it.recovered_from);
-    // If no replica of a volume answers, or its source is gone, only its name shows its descent.
+    // If the source of a volume is unknown or gone, only its name shows its descent.
     let get_source = |volume: &SurveyedVolume| {
         let VolumeReport { name, original_name, .. } = &volume.report;
-        let may_descend = match volume.get_origin() {
+        let has_name =
+            *name == NameKind::Recovered.format_name(origin_name, volume.location.volume);
+        let may_descend = match get_known_source(volume) {
             // Two siblings without a majority would block each other's deletion.
             Some(source) if parent == Some(source) || parent == Some(volume.location.volume) => {
                 false
             }
-            Some(source) => !ids.contains(&source) && original_name.as_deref() == Some(first_name),
-            None => *name == NameKind::Recovered.format_name(origin_name, volume.location.volume),
+            Some(source) if ids.contains(&source) => false,
+            Some(_) if volume.config.is_some() => original_name.as_deref() == Some(first_name),
+            // Unrelated generated names share a prefix. A recovery starts on a host of its source.
+            Some(_) if NameKind::Generated.matches_name(first_name) => {
+                has_name && volume.location.nodes.iter().any(|node| origin_hosts.contains(node))
+            }
+            _ => has_name,
         };
-        if may_descend { Some(origin) } else { volume.get_origin() }
+        if may_descend { Some(origin) } else { get_known_source(volume) }
     };
     let mut descendants = vec![origin];
     while let Some(source) = descendants.pop() {
@@ -630,7 +714,7 @@ fn find_corrupt_recovery(
                 (!is_discarded && !sources.contains(&id))
                     .then_some("it does not serve. First start it")
             } else if report.replicas.iter().any(|it| it.has_corrupt_blocks) {
-                Some("it has a corrupt block. First overwrite the block")
+                Some(CORRUPT_BLOCK_DEFECT)
             } else {
                 // The copy to the second voter is the first read of every block.
                 (volume.config.is_some_and(|config| config.voters.len() == 1)).then_some(

@@ -61,7 +61,8 @@ pub async fn remove_host(
         check_stop_with_discards(service, &selection, |_, _| discards_last_copies).await?;
     if let Some(blocker) = verdict.blockers.first() {
         return Err(ApiError::refused(format!(
-            "volume {} needs host {name} ({}); see `qvol host ok-to-stop {name}`, and drain the host",
+            "volume {} needs host {name} ({}); see `qvol host ok-to-stop {name}`, and drain the host. \
+             If it is gone for good with the only intact copy of a block, pass --discard-last-copies",
             blocker.volume, blocker.cause
         )));
     }
@@ -89,6 +90,7 @@ pub async fn remove_host(
             volume.report.name
         )));
     }
+    service.check_abandoned_copies(&survey, node, discards_last_copies).await?;
     let identity = Identity {
         role: Role::Host,
         name: name.clone(),

@@ -7,7 +7,7 @@ from harness.deployment import Deployment, read_store
 from harness.dev_cluster import DevCluster
 from harness.disks import remove_runtime_markers
 from harness.processes import run_command
-from harness.verdicts import check_promise, register_case, require_condition
+from harness.verdicts import check_promise, register_case, require_condition, wait_until
 
 REFUSED = 5
 
@@ -83,6 +83,137 @@ def old_majority_returns_with_intact_block():
     assert cluster.try_read_label("node2", "disk") == "data"
     cluster.write_block("node1")
     cluster.retry_cli("volume delete disk")
+
+
+def corrupt_first_copy(cluster):
+    """Creates the volume, stops its hosts, and corrupts block 0 on node1. Returns the volume's id."""
+    hosts = ("node1", "node2", "node3")
+    volume_id = cluster.create_volume(size="16MiB")
+    # The WAL no longer repairs the block once it has been written back.
+    for index, label in enumerate(["data", "other"]):
+        cluster.write_block("node1", label, index=index)
+        for name in hosts:
+            cluster.find_block(name, label, index)
+    cluster.stop_nodes(*hosts)
+    cluster.corrupt_block("node1")
+    return volume_id
+
+
+def wait_for_corruption_report(cluster):
+    assert cluster.try_read_label("node1") == "EIO"
+    require_condition(
+        lambda: any(
+            it["has_corrupt_blocks"] for it in cluster.show_volume()["replicas"]
+        ),
+        20,
+        "the report of the corrupt block",
+    )
+
+
+@register_case(timeout=240)
+def old_majority_returns_while_store_is_down():
+    """No catalog lists the recovered volume."""
+    cluster = Deployment(3)
+    corrupt_first_copy(cluster)
+    cluster.etcd.kill()
+    cluster.start_nodes("node1")
+    name = cluster.recover_volume("--allow-single-copy --without-store")
+    cluster.start_nodes("node2", "node3")
+    cluster.wait_until_healthy()
+    cluster.wait_until_healthy("disk")
+    wait_for_corruption_report(cluster)
+    deletion = cluster.try_cli("volume delete disk", via="node1")
+    check_promise(
+        deletion.returncode == REFUSED and name in deletion.text, deletion.text
+    )
+    assert cluster.try_read_label("node2", "disk") == "data"
+    cluster.write_block("node1")
+    cluster.retry_cli("volume delete disk")
+
+
+@register_case("running", "stopped", timeout=240)
+def host_of_abandoned_copy_is_removed(variant):
+    """The old volume is deleted while node2 and node3, which have the intact block, are down."""
+    cluster = Deployment(5)
+    volume_id = corrupt_first_copy(cluster)
+    cluster.start_nodes("node1")
+    name = cluster.recover_volume(via="node1")
+    cluster.wait_until_healthy()
+    wait_for_corruption_report(cluster)
+    cluster.retry_cli(f"volume delete disk --id {volume_id} --without-majority")
+    if variant == "running":
+        cluster.start_nodes("node2")
+
+    def try_removal():
+        result = cluster.try_cli("host remove node2")
+        check_promise(result.returncode != 0, result.text)
+        return f"{name} may need the copy" in result.text
+
+    require_condition(try_removal, 60, "a refusal that names the recovered volume")
+    if variant == "stopped":
+        cluster.retry_cli("host remove node3 --discard-last-copies")
+        cluster.start_nodes("node2")
+    cluster.volume_name = "disk"
+    cluster.recover_volume(f"--id {volume_id} --from node2")
+    assert cluster.try_read_label("node1") == "data"
+
+
+@register_case("source_exists", "source_is_deleted", timeout=240)
+def silent_recovery_of_other_generated_name(variant):
+    """All `vm.g-ID` recover to `vm.r-ID`, so that name alone must not block a delete."""
+    cluster = Deployment(6)
+
+    def create_volume(hosts):
+        options = f"--generate-name --size 16MiB --nodes {','.join(hosts)}"
+        cluster.volume_name = cluster.read_json(f"volume create vm {options}")["name"]
+        cluster.wait_until_healthy()
+        return cluster.volume_name
+
+    source_name = create_volume(["node4", "node5", "node6"])
+    cluster.write_block("node1")
+    cluster.stop_nodes("node5", "node6")
+    recovered_name = cluster.recover_volume(via="node1")
+    cluster.wait_until_healthy()
+    hosts = cluster.list_replica_hosts()
+    require_condition(
+        lambda: any(key.endswith(f"/{recovered_name}") for key in read_store()),
+        60,
+        "its record",
+    )
+    cluster.start_nodes("node5", "node6")
+    cluster.wait_for_hosts()
+    if variant == "source_is_deleted":
+        cluster.wait_until_healthy(source_name)
+        cluster.retry_cli(f"volume delete {source_name}")
+    other_hosts = [it for it in cluster.nodes if it not in hosts]
+    command = f"volume delete {create_volume(other_hosts)}"
+    cluster.kill_nodes(*hosts)
+    # A read of the store makes the node's cached catalog current.
+    cluster.retry_cli("status --intents", via=other_hosts[0])
+    is_deleted = wait_until(
+        lambda: cluster.try_cli(command, via=other_hosts[0]).returncode == 0, 30, 1
+    )
+    check_promise(is_deleted, f"{command!r} is refused beside {recovered_name}")
+
+
+@register_case(timeout=240)
+def old_copies_fill_the_disks():
+    """The copies in doubt take the space that the recovered volume's second replica needs."""
+    cluster = DevCluster(3, disk={"size": 400 * MIB})
+    volume_id = cluster.create_volume(size="256MiB")
+    cluster.fill_volume("node1", 200)
+    cluster.write_block("node1")
+    for name in cluster.nodes:
+        cluster.find_block(name)
+    cluster.stop_nodes(*cluster.nodes)
+    for name in ("node2", "node3"):
+        delete_markers(cluster.nodes[name])
+    cluster.start_nodes(*cluster.nodes)
+    name = cluster.recover_volume("--from node1")
+    command = f"volume delete disk --id {volume_id} --without-majority"
+    is_deleted = wait_until(lambda: cluster.try_cli(command).returncode == 0, 30, 3)
+    check_promise(is_deleted, f"{name} has one replica, and {command!r} is refused")
+    cluster.write_block("node1", index=1)
 
 
 @register_case()

@@ -103,22 +103,22 @@ pub async fn remove_host(
     let has_session =
         |volume: &&SurveyedVolume| volume.report.frontends.iter().any(|it| names.contains(it));
     let guest = find_guest(&volumes, is_own).or_else(|| {
-        let name = &volumes.iter().find(has_session)?.report.name;
-        Some((name, format!("qvol volume handover {name}")))
+        let report = &volumes.iter().find(has_session)?.report;
+        Some((&report.name, report.describe_writer_remedy()))
     });
-    if let Some((volume, command)) = guest {
+    if let Some((volume, remedy)) = guest {
         return Err(ApiError::refused(format!(
             "a client uses volume {volume} through the node or the `qvol attach` of host {name}; \
-             migrate or stop it or, if it is gone, run `{command}`"
+             migrate or stop it or, if it is gone, {remedy}"
         )));
     }
     // Hosts forget a silent `qvol attach` when they restart, and its certificate is then unknown.
     let known = survey.list_frontends();
     let is_unknown = |id: NodeId| id.is_frontend() && !known.contains_key(&id);
-    if let Some((volume, command)) = find_guest(&volumes, is_unknown) {
+    if let Some((volume, remedy)) = find_guest(&volumes, is_unknown) {
         return Err(ApiError::refused(format!(
             "a guest uses volume {volume} through a silent frontend, which may be a `qvol attach` \
-             of host {name}; retry once it runs or, if the guest is gone, run `{command}`"
+             of host {name}; retry once it runs or, if the guest is gone, {remedy}"
         )));
     }
     if !survey.has_listed_replicas(node)
@@ -148,7 +148,7 @@ fn list_frontends_of(survey: &Survey, host: &Identity) -> BTreeSet<NodeId> {
     attaches.map(|it| it.id).chain(silent_node).collect()
 }
 
-/// Returns a volume with the record of a guest whose frontend `is_selected`, and the command that ends
+/// Returns a volume with the record of a guest whose frontend `is_selected`, and the remedy that ends
 /// that record. A guest needs no connection to count, because an idle one reconnects only at its next request.
 fn find_guest(
     volumes: &[SurveyedVolume],
@@ -157,7 +157,10 @@ fn find_guest(
     volumes.iter().find_map(|volume| {
         let (name, writer) = (&volume.report.name, &volume.config.as_ref()?.writer);
         let is_selected = |record: &&ClientRecord| is_selected(record.session.frontend);
-        let has_writer = (writer.holders.iter().chain(writer.get_successor_record()))
+        if writer.get_successor_record().filter(is_selected).is_some() {
+            return Some((name, format!("run `qvol volume migrate {name} --cancel`")));
+        }
+        let has_writer = (writer.holders.iter())
             .filter(is_selected)
             .any(|it| writer.guest_id.is_some() && it.client.name != ClientName::Plain);
         let reader = writer.readers.iter().filter(is_selected).find(|it| it.client.is_guest());
@@ -165,9 +168,9 @@ fn find_guest(
             && let client = &reader?.client
             && writer.is_revoked_reader(client)
         {
-            return Some((name, format!("qvol volume unfence {name} '{client}'")));
+            return Some((name, format!("run `qvol volume unfence {name} '{client}'`")));
         }
-        Some((name, format!("qvol volume handover {name}")))
+        Some((name, volume.report.describe_writer_remedy()))
     })
 }
 

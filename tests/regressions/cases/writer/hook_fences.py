@@ -89,3 +89,31 @@ def successor_migrates_before_first_write():
     result = run_hook(cluster, cluster.config_path, export)
     check_promise(result.returncode == 0, f"the hook gave {result.text!r}")
     check_io(guest, "aio_write -P 2 0 4k")
+
+
+@register_case("source", "destination")
+def host_of_killed_qemu_is_removed(variant):
+    """The killed QEMU has used node4. A handover would revoke the other one too."""
+    cluster = start_cluster()
+    nodes = ("node4", "node2") if variant == "source" else ("node2", "node4")
+    guest = source = start_guest(cluster, nodes[0], "tcp")
+    source.complete_io("aio_write -P 1 0 4k")
+    destination = start_destination(cluster, source, nodes[1], "tcp")
+    if variant == "source":
+        finish_migration(source, guest := destination)
+    else:
+        destination.kill_process()
+    cluster.stop_nodes("node4")
+
+    def try_removal():
+        return cluster.try_cli("host remove node4", via="node1").text
+
+    require_condition(lambda: "if it is gone" in try_removal(), 30, "the advice")
+    advice = try_removal()
+    expected = "destination write" if variant == "source" else "--cancel"
+    check_promise(expected in advice and "volume handover" not in advice, advice)
+    if variant == "destination":
+        cluster.retry_cli("volume migrate disk --cancel", via="node1")
+    check_io(guest, "aio_write -P 2 0 4k")
+    cluster.retry_cli("host remove node4", via="node1")
+    check_io(guest, "aio_write -P 3 0 4k")

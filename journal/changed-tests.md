@@ -277,3 +277,5 @@ The review also proposed these changes to tests that were new.
 | `migrated_disks.copy_after_manual_declaration`, `move_beside_silent_destination` | The hook's refusal does not pass for the copy's failure |
 | `migrated_disks.shareable_disk_moves_to_file.without_hook` | The migration must fail, or leave an intact file system. It required the text of the absent hook |
 | `flapping_shortages.deep_queue` | Each write must succeed or get ENOSPC, and at least one must get it |
+
+After that review, two new tests only moved their set-up into a function that another test shares: `check_repeated_shortages` in the simulator, and `flapping_shortages.deep_queue`.

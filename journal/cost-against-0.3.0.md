@@ -52,3 +52,18 @@ The same command at 0495d3ff. The VM's disk varied much, and every pair of range
 | 1 MiB writes a second | 416, 678, 592 | 621, 622, 648 |
 | Median write at depth 1, µs | 346, 354, 412 | 403, 383, 317 |
 | CPU for a write at 2,000 a second, µs | 344, 375, 388 | 380, 370, 343 |
+
+## After the last fixes of the core
+
+The same command at fe0f7bdb. Every pair of ranges overlaps, and all data verified. The median of 1 MiB writes is 13% lower.
+
+| Load | 011c162 | fe0f7bdb |
+|---|---|---|
+| Uniform 4 KiB writes a second | 43.5k, 70.1k, 42.7k | 40.3k, 43.9k, 71.2k |
+| Zipf writes a second | 35.8k, 70.5k, 44.6k | 64.8k, 32.9k, 76.4k |
+| Zipf reads a second | 247k, 295k, 269k | 268k, 217k, 292k |
+| 1 MiB writes a second | 719, 621, 744 | 668, 628, 332 |
+| Median write at depth 1, µs | 354, 399, 358 | 537, 342, 338 |
+| CPU for a write at 2,000 a second, µs | 364, 373, 357 | 387, 355, 356 |
+
+In one run of the stall benchmark each, the worst wait of `slow-link` was 341 ms at b2899949 and 1,304 ms at 0bf81189. That was not traced. The [other rows](../docs/stalls.md) that met their targets still do, but `disk-failed` did not run.

@@ -154,6 +154,10 @@ The tail is under a second, because all nodes share the cores and so finish toge
 The profile-guided build ran alternately with it and showed no gain: 9.06 and **10.05 s**. Its third run ended at the creates, when etcd did not answer within 2.9 s on a VM that was mostly waiting for its host.
 Its two runs also had a stall of 0.9 and 1.1 s before any fault, against 0.05 to 0.13 s, which is unexplained.
 
+**After the later bug fixes,** 0bf81189 took **10.52**, 9.30 and 9.52 s, and with `--rebooted` 9.74, 9.60 and **10.03 s**. The median node used 0.56 to 0.62 s of CPU, and all data verified.
+The first pair's VM waited 179 s for its host, and the others 37 and 21 s. 5c3cffd2 was not run beside it, so the rise may be the VM's or the fixes'.
+A profile of 50 nodes is flat: the kernel has 35%, the allocator about 8%, and no function of qvol 1%.
+
 **The worse runs.** The build with counters, a few commits earlier, ran on a VM that waited for its host for 7 to 17% of its CPU time. It took 11.3 and 11.4 s with `--rebooted`, and 16.4 s without.
 In that last run, late answers tripled the queries and doubled the prepares. So the slack is small, and work still grows with lateness.
 

@@ -8,4 +8,7 @@
 
 **Fix.** Such voters come last. One is still added if the others may lack a write.
 
-**Test.** `two_stale_voters_resync_from_each_other_beside_a_hung_disk` in the simulator.
+**Still open.** A disk that takes 150 or 300 ms for each request is not hung, so it stays a source. In another such test, the resyncs had copied 2 of 12 MiB after 61 s. I/O goes on, and stopping the slow node ends it.
+Not tried: also putting the voters last that the controller skips as slow.
+
+**Tests.** `two_stale_voters_resync_from_each_other_beside_a_hung_disk` in the simulator. `slow_sources.repair_beside_slow_disk` is an expected failure.

@@ -9,6 +9,6 @@ Those logs were not kept, so the causes are unknown. Neither has happened in the
 
 **Fix.** [Less work in a restart](../restart-storm.md#under-10-s). Three runs of three took under 9 s.
 
-**Open.** With the runtime markers deleted, two of five runs took just over 10 s. On a VM that loses a tenth of its cores, it took 11 to 16 s.
+**Open.** At 0bf81189, two of six runs took just over 10 s, one of them with the runtime markers deleted. On a VM that loses a tenth of its cores, it took 11 to 16 s.
 
 **Tests.** `links::tests::startup` of qvol-transport, and `overloaded_hosts` in the simulator. `overload.restart_storm_on_two_cores` is an expected failure that shows it only on a busy machine.

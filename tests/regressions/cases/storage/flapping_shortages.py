@@ -13,6 +13,16 @@ from harness.verdicts import check_promise, register_case
 
 @register_case()
 def deep_queue():
+    check_queue(256 * KIB)
+
+
+@register_case(timeout=200)
+def queue_beyond_request_memory():
+    """A write's age starts when the frontend reads it, and that reads 16 MiB at a time."""
+    check_queue(MIB)
+
+
+def check_queue(request_bytes):
     """All hosts are full, and another volume trims 2 MiB every 3 s. That frees 32 MiB in 48 s."""
     cluster = DevCluster(3, {"wal_size": "8MiB", "capacity": "160MiB"})
     cluster.run_cli("volume create disk --count 2 --size 256MiB")
@@ -31,11 +41,11 @@ def deep_queue():
 
     start_thread(trim_periodically)
     start_time = time.monotonic()
-    data = b"y" * (256 * KIB)
+    data = b"y" * request_bytes
     requests = [(WRITE, MIB + it * len(data), data) for it in range(128)]
     errors = {it.errno for it in client.run_requests(requests, 128)} - {0}
     duration = time.monotonic() - start_time
     check_promise(
-        duration < 20, f"32 MiB of queued writes were answered after {duration:.1f} s"
+        duration < 20, f"128 queued writes were answered after {duration:.1f} s"
     )
     check_promise(errors == {errno.ENOSPC}, f"the queued writes had {errors=}")

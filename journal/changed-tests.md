@@ -278,4 +278,4 @@ The review also proposed these changes to tests that were new.
 | `migrated_disks.shareable_disk_moves_to_file.without_hook` | The migration must fail, or leave an intact file system. It required the text of the absent hook |
 | `flapping_shortages.deep_queue` | Each write must succeed or get ENOSPC, and at least one must get it |
 
-After that review, two new tests only moved their set-up into a function that another test shares: `check_repeated_shortages` in the simulator, and `flapping_shortages.deep_queue`.
+After that review, three new tests only moved their set-up into a function that another test shares: `check_repeated_shortages` in the simulator, `flapping_shortages.deep_queue` and `hook_fences.successor_migrates_before_first_write`.

@@ -21,7 +21,7 @@ and at once in the second of two restarts 9 s apart. `old_writes_outlast_brief_s
 With failures of 1 to 4 s, 0.3 to 2 s apart, writes waited up to 12.5 s. A recorded load on two hosts that hover at full had waits of 19 to 27 s before the fix, and up to 11.5 s in one run after it, which was not traced.
 
 **Also open.** A write's age starts when the frontend reads it, and a volume's share of the request memory is 16 MiB. So with the trims above, an independent model-run test saw the first of 128 writes of 1 MiB fail after 5 s, and the last after 46 s.
-011c162 does not do that. `flapping_shortages.queue_beyond_request_memory` is its expected failure. Not tried: ignoring the age once the joined shortages have lasted 5 s.
+011c162 does not do that. `flapping_shortages.queue_beyond_request_memory` is its expected failure. Ignoring the age once the joined shortages have lasted 5 s would end it. That was not tried: it would also fail shallow queues, each of whose writes waits only briefly.
 
 **Aborts on a host that hovers at full.** With the third host dead, 12 volumes made 4 to 6 aborts a second in all, and still do. Each probably follows a report of room, on which entries were admitted.
 The volumes kept committing. The only harm seen was the restarted timeout: the longest wait fell from 18.8 to 9.9 s (one run each).

@@ -35,4 +35,11 @@ A further one found three more gaps.
 
 **Left.** `disk remove` lacks that check. A silent `vm.r-ID` still blocks an unrelated `vm.g-ID` if the store is down, or if its source is gone and they share a host. One that shares none, and whose source in between is gone, does not guard its first volume. No node knows a recovered volume whose only host dies before its first report, and before another host has a replica.
 
+**Still open,** from the last such test, each with an expected failure in `other_copies`:
+
+- The catalog counts as current once the store returns, but lists a recovery only after a host's report. That takes under 2 s, or 13 s if the recovery's controller has died. A plain delete then has no check, nor has it in the second after a recovery with the store up (`store_returns_before_it_lists_the_recovery`).
+  Two fixes are untried. A survey for a minute after each return would make every delete beside a flapping store ask all hosts. Always asking the volume's own hosts is cheaper, but misses a dead one.
+  With the store down and a silent host, the present survey makes a delete take 1.0 to 1.5 s instead of under 0.6 s.
+- Two recoveries of one name whose sources are gone each count as the other's descendant. If neither serves, both deletes are refused (`unrelated_recoveries_lose_their_majorities`). The guard of later recoveries caused that. It stays, because the bug that it fixed was a loss.
+
 **Tests.** `other_copies.source_has_corrupt_block`, `.source_has_unread_corrupt_block`, `.old_majority_returns_with_intact_block`, `.recovered_volume_does_not_serve` and `.recovered_volume_has_only_silent_hosts`; in `qvol-admin`, `abandonment_spares_a_second_recovery_whose_source_is_no_longer_listed`.

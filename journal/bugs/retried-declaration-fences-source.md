@@ -10,6 +10,9 @@
 
 **Cost.** A migrated guest that is still the successor of a disk must write to it before its next migration, if its own connection is lost or its dead source's still seems open. For a read-only disk, that connection must first be reopened or time out.
 
+An independent model-run test reached that refusal with no kill: an unused TCP disk, whose node restarts before and after a migration. A read ends it, although the message asks for a write.
+That is open (`hook_fences.idle_successor_migrates_after_its_node_restarts`). Allowing the migration while neither client is connected would fence an idle source again.
+
 **Limit.** The source is still fenced if it has lost its connection while the dead destination's seems open.
 
 **Tests.** `hook_fences.declared_name_is_reused`, `.successor_migrates_before_first_write`.

@@ -1,6 +1,7 @@
 """A recovery makes one copy a volume. The other copies may have what that one lacks."""
 
 import shutil
+import time
 
 from harness.blocks import BLOCK_SIZE, MIB
 from harness.deployment import Deployment, read_store
@@ -379,3 +380,47 @@ def export_of_other_incomplete_snapshot():
         assert export_snapshot(first_name).returncode == 0
     result = export_snapshot(second_name)
     check_promise(result.returncode == REFUSED, result.text)
+
+
+@register_case(timeout=240)
+def store_returns_before_it_lists_the_recovery():
+    """A script repeats the refused delete while the store returns."""
+    cluster = Deployment(5)
+    corrupt_first_copy(cluster)
+    cluster.etcd.kill()
+    cluster.start_nodes("node1")
+    cluster.recover_volume("--without-store", via="node1")
+    cluster.start_nodes("node2", "node3")
+    cluster.wait_until_healthy()
+    cluster.wait_until_healthy("disk")
+    wait_for_corruption_report(cluster)
+    cluster.start_etcd()
+    is_deleted = wait_until(
+        lambda: cluster.try_cli("volume delete disk", via="node2").returncode == 0,
+        15,
+        0.05,
+    )
+    check_promise(not is_deleted, "the only intact copy of block 0 was deleted")
+
+
+@register_case(timeout=240)
+def unrelated_recoveries_lose_their_majorities():
+    """Two volumes named `disk` are recovered and deleted in turn. Neither result needs the other."""
+    cluster, names = Deployment(3), []
+    for _ in range(2):
+        cluster.volume_name = "disk"
+        cluster.create_volume(size="16MiB")
+        cluster.write_block("node1")
+        cluster.stop_nodes("node2", "node3")
+        names.append(cluster.recover_volume("--allow-single-copy", via="node1"))
+        cluster.start_nodes("node2", "node3")
+        cluster.wait_until_healthy()
+        cluster.wait_until_healthy("disk")
+        cluster.retry_cli("volume delete disk")
+        time.sleep(5)
+    volume_id = cluster.show_volume(names[0])["id"]
+    cluster.stop_nodes("node2", "node3")
+    time.sleep(10)
+    command = f"volume delete {names[0]} --id {volume_id} --without-majority"
+    deletion = cluster.try_cli(command, via="node1")
+    check_promise(names[1] not in deletion.text, deletion.text)

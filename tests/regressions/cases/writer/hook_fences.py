@@ -82,9 +82,22 @@ def declared_name_is_reused(variant):
 
 @register_case()
 def successor_migrates_before_first_write():
+    check_second_migration(restarts_node=False)
+
+
+@register_case()
+def idle_successor_migrates_after_its_node_restarts():
+    """An idle QEMU reconnects only at its next request."""
+    check_second_migration(restarts_node=True)
+
+
+def check_second_migration(restarts_node):
     cluster, source, guest = start_migration()
     finish_migration(source, guest)
     wait_for_disconnection(cluster, "writer")
+    if restarts_node:
+        cluster.restart_nodes("node4")
+        wait_for_disconnection(cluster, "successor")
     export = get_export(guest.disk_arguments)
     result = run_hook(cluster, cluster.config_path, export)
     check_promise(result.returncode == 0, f"the hook gave {result.text!r}")
